@@ -3,15 +3,16 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{BlockId, Message, Proposal};
-use tiercert_types::{Block, Genesis, Hash, Header, Statement, Transaction, ValidatorIndex};
+use tiercert_protocol::{BlockId, ChainIdentity, Message, Proposal};
+use tiercert_types::{Block, EpochInfo, Hash, Header, Statement, Transaction, ValidatorIndex};
 
 const RECENT_BLOCK_COUNT: usize = 16;
 
 type Outgoing = (Vec<ValidatorIndex>, Message);
 
 pub struct Equivocator {
-    genesis: Arc<Genesis>,
+    chain: ChainIdentity,
+    info: Arc<EpochInfo>,
     index: ValidatorIndex,
     scheme: Arc<dyn Scheme>,
     /// The recipients of the validator's latest vote and share.
@@ -23,9 +24,14 @@ pub struct Equivocator {
 }
 
 impl Equivocator {
-    pub fn new(genesis: Arc<Genesis>, index: ValidatorIndex, scheme: Arc<dyn Scheme>) -> Self {
+    pub fn new(
+        chain: ChainIdentity,
+        info: Arc<EpochInfo>,
+        index: ValidatorIndex,
+        scheme: Arc<dyn Scheme>,
+    ) -> Self {
         let (combiners, checkers, voted_hashes) = Default::default();
-        Self { genesis, index, scheme, combiners, checkers, voted_hashes, proposed_view: 0 }
+        Self { chain, info, index, scheme, combiners, checkers, voted_hashes, proposed_view: 0 }
     }
 
     /// Returns a prepare, a skip and a commit vote for the block with `header`, unless that was done before.
@@ -53,20 +59,20 @@ impl Equivocator {
 
     /// Returns a block that differs from `original` in its body, as a single stripe.
     fn build_variant(&self, original: &Proposal) -> (Header, Message) {
-        let expires_at_ms = self.genesis.get_slot_time_ms(original.header.slot);
+        let expires_at_ms = self.chain.slots.get_time_ms(original.header.slot);
         let marker = Transaction { payload: original.header.compute_hash().0.to_vec().into(), expires_at_ms };
         let block = Block::seal(original.header.clone(), original.metadata.clone(), [&marker]);
         let mut proposal = Proposal {
             evidence: original.evidence.clone(),
             ..Proposal::for_whole_block(&block, original.proofs.clone())
         };
-        proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.genesis.chain_id));
+        proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain.chain_id));
         (block.header, Message::from_stripe(Arc::new(proposal), 0, block.body))
     }
 
     /// Returns a third of the other validators, of other regions if possible.
     fn list_variant_recipients(&self) -> Vec<ValidatorIndex> {
-        let validators = &self.genesis.validators;
+        let validators = &self.info.members;
         let mut peers =
             Vec::from_iter(ValidatorIndex::iter_all(validators.len()).filter(|&peer| peer != self.index));
         peers.sort_by_key(|&peer| {

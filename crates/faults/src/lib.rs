@@ -9,9 +9,8 @@ mod forgery;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use tiercert_crypto::Scheme;
-use tiercert_protocol::{Hop, Message, Output, Validator};
-use tiercert_types::{Genesis, ValidatorIndex, development::Faults};
+use tiercert_protocol::{ChainIdentity, Hop, Message, NodeIdentity, Output, Validator};
+use tiercert_types::{EpochInfo, ValidatorIndex, development::Faults};
 
 use crate::{equivocation::Equivocator, forgery::Forger};
 
@@ -42,13 +41,18 @@ fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
 }
 
 impl FaultInjector {
-    /// Starts without any fault.
-    pub fn new(genesis: Arc<Genesis>, index: ValidatorIndex, scheme: Arc<dyn Scheme>, seed: u64) -> Self {
+    /// Starts without any fault. It serves the instance of one epoch.
+    pub fn new(
+        chain: ChainIdentity,
+        info: Arc<EpochInfo>,
+        NodeIdentity { index, scheme }: NodeIdentity,
+        seed: u64,
+    ) -> Self {
         Self {
             index,
             faults: Faults::default(),
-            forger: Forger::new(scheme.clone(), genesis.validators.len(), seed),
-            equivocator: Equivocator::new(genesis, index, scheme),
+            forger: Forger::new(scheme.clone(), info.members.len(), seed),
+            equivocator: Equivocator::new(chain, info, index, scheme),
             pending: VecDeque::new(),
         }
     }

@@ -2,15 +2,16 @@
 
 use bytes::Bytes;
 use tiercert_protocol::Input;
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Epoch, PeerId};
 
 pub enum Completion {
-    Input(Input),
-    /// A damaged block that is readable again, as an encoded message.
+    Input(Input<PeerId>),
+    /// An encoded `Message::Final` with a block of this node whose read error has ended.
     ReadableBlock(Bytes),
     /// A stored block, as an encoded message.
     FinalBlock {
-        recipient: ValidatorIndex,
+        recipient: PeerId,
+        epoch: Epoch,
         bytes: Bytes,
     },
 }

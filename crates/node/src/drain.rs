@@ -1,6 +1,7 @@
 //! Connects the running `tiercert drain` commands to the trial in the protocol.
 
 use tiercert_protocol::{Input, Validator};
+use tiercert_types::PeerId;
 use tokio::sync::oneshot;
 
 use crate::control::{ControlCommand, Request, Response};
@@ -13,7 +14,7 @@ pub struct DrainRequests {
 
 impl DrainRequests {
     /// Returns the input that executes `command`. A reply fails only if the command has ended.
-    pub fn accept_command(&mut self, ControlCommand { request, reply }: ControlCommand) -> Input {
+    pub fn accept_command(&mut self, ControlCommand { request, reply }: ControlCommand) -> Input<PeerId> {
         match request {
             Request::Drain => {
                 self.replies.push(reply);
@@ -27,7 +28,7 @@ impl DrainRequests {
     }
 
     /// Answers the commands once the trial has ended. If all were interrupted, returns the input that cancels it.
-    pub fn poll_trial(&mut self, validator: &Validator) -> Option<Input> {
+    pub fn poll_trial(&mut self, validator: &Validator) -> Option<Input<PeerId>> {
         if self.replies.is_empty() {
             return None;
         }

@@ -9,9 +9,9 @@ use anyhow::{Context, Result};
 use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
-use tiercert_protocol::{Input, Output, Validator};
+use tiercert_protocol::{Envelope, Input, Output, Supervisor, Validator};
 use tiercert_types::{
-    ValidatorIndex,
+    PeerId, ValidatorIndex,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::sync::mpsc;
@@ -32,8 +32,7 @@ const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 
 pub struct Driver<'a> {
     pub node: &'a mut Node,
-    pub index: ValidatorIndex,
-    pub validator: Validator,
+    pub supervisor: Supervisor,
     pub network: Network,
     pub peers: PeerDirectory,
     /// Present only on a development network.
@@ -41,6 +40,10 @@ pub struct Driver<'a> {
     pub worker: Worker,
     pub history: History,
     pub drain_requests: DrainRequests,
+}
+
+fn get_validator(supervisor: &mut Supervisor) -> &mut Validator {
+    supervisor.get_validator_mut().expect("the node is a member")
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -79,14 +82,14 @@ impl Driver<'_> {
         let mut is_stopping = false;
         loop {
             self.advance();
-            if let Some(input) = self.drain_requests.poll_trial(&self.validator) {
+            if let Some(input) = self.drain_requests.poll_trial(get_validator(&mut self.supervisor)) {
                 self.handle_input(input);
                 continue;
             }
-            if self.validator.is_shutdown_complete() {
+            if get_validator(&mut self.supervisor).is_shutdown_complete() {
                 return Ok(());
             }
-            self.network.wait_for_work(self.node.clock.get_wake_instant(self.validator.get_deadline_us()));
+            self.network.wait_for_work(self.node.clock.get_wake_instant(self.supervisor.get_deadline_us()));
             if notifier.take_notification() {
                 let [is_interrupted, is_terminated] =
                     channels.stop_signals.each_mut().map(|signal| signal.poll_recv(&mut context).is_ready());
@@ -123,11 +126,12 @@ impl Driver<'_> {
         match completion {
             Completion::Input(input) => self.handle_input(input),
             Completion::ReadableBlock(bytes) => {
-                self.handle_input(Input::Message { sender: self.index, bytes })
+                self.supervisor.handle_loopback(bytes, self.node.clock.read());
+                self.execute_outputs()
             }
-            Completion::FinalBlock { recipient, bytes } => {
-                self.handle_input(Input::FinalBlockSent { recipient, byte_count: bytes.len() });
-                self.network.send(self.peers.get_id(recipient), bytes, Priority::Stored)
+            Completion::FinalBlock { recipient, epoch, bytes } => {
+                self.handle_input(Input::FinalBlockSent { recipient, epoch, byte_count: bytes.len() });
+                self.network.send(recipient, bytes, Priority::Stored)
             }
         }
     }
@@ -137,42 +141,46 @@ impl Driver<'_> {
         if let Some(input) = self.node.damage.take_input() {
             self.handle_input(input);
         }
-        while self.validator.advance(self.node.clock.read()) {
+        while self.supervisor.advance(self.node.clock.read()) {
             self.execute_outputs();
         }
         self.node.log.flush();
-        self.node.nonce_requests.send_replies(|| self.validator.take_nonce_receipt());
-        let ready_until = self.node.clock.get_instant(self.validator.get_ready_until_us());
-        self.node.ledger.set_health(self.validator.get_health(), ready_until);
+        self.node.nonce_requests.send_replies(|| get_validator(&mut self.supervisor).take_nonce_receipt());
+        let ready_until =
+            self.node.clock.get_instant(get_validator(&mut self.supervisor).get_ready_until_us());
+        self.node.ledger.set_health(get_validator(&mut self.supervisor).get_health(), ready_until);
     }
 
-    fn handle_input(&mut self, input: Input) {
-        self.validator.handle(input, self.node.clock.read());
+    fn handle_input(&mut self, input: Input<PeerId>) {
+        self.supervisor.handle(input, self.node.clock.read());
         self.execute_outputs();
     }
 
     fn handle_event(&mut self, event: Event) {
-        let Some(peer) = self.peers.find_index(event.get_peer()) else { return };
-        match event {
-            Event::Message { bytes, .. } => {
-                if let Some(injector) = &mut self.faults {
-                    injector.observe_message(&bytes);
+        let input = match event {
+            Event::Message { from: sender, bytes } => {
+                if let Some(injector) = &mut self.faults
+                    && let Some(envelope) = Envelope::decode(&bytes)
+                    && envelope.epoch == self.supervisor.get_epoch_info().epoch
+                {
+                    injector.observe_message(&envelope.payload);
                 }
-                self.handle_input(Input::Message { sender: peer, bytes })
+                Input::Message { sender, bytes }
             }
-            Event::Unreachable(_) => self.handle_input(Input::Reachability { peer, is_reachable: false }),
-            Event::Reachable(_) => self.handle_input(Input::Reachability { peer, is_reachable: true }),
-        }
+            Event::Unreachable(peer) => Input::Reachability { peer, is_reachable: false },
+            Event::Reachable(peer) => Input::Reachability { peer, is_reachable: true },
+        };
+        self.handle_input(input);
     }
 
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Submit { id, transaction, client, reply } => {
-                let _ = reply.send(self.validator.submit(id, transaction, client));
+                let _ = reply.send(get_validator(&mut self.supervisor).submit(id, transaction, client));
             }
             Command::RelayNonce { nonce, reply } => {
-                self.validator.relay_nonce(nonce, self.node.clock.read());
+                get_validator(&mut self.supervisor).relay_nonce(nonce, self.node.clock.read());
                 self.node.nonce_requests.insert(nonce, reply, &self.node.ledger.get_epoch_info().parameters);
             }
             Command::SetFaults(faults) => self.set_faults(faults),
@@ -190,8 +198,9 @@ impl Driver<'_> {
         }
     }
 
-    fn get_diagnostics(&self) -> Diagnostics {
-        let (mut diagnostics, network) = (self.validator.get_diagnostics(), self.network.get_statistics());
+    fn get_diagnostics(&mut self) -> Diagnostics {
+        let (mut diagnostics, network) =
+            (get_validator(&mut self.supervisor).get_diagnostics(), self.network.get_statistics());
         let statistics = &mut diagnostics.statistics;
         statistics.connections = network.connections;
         statistics.handshakes = network.handshakes;
@@ -222,11 +231,11 @@ impl Driver<'_> {
         diagnostics
     }
 
-    fn take_output(&mut self) -> Option<Output> {
-        match &mut self.faults {
-            Some(injector) => injector.take_output(&mut self.validator),
-            None => self.validator.take_output(),
-        }
+    fn take_output(&mut self) -> Option<Output<PeerId>> {
+        self.supervisor.take_output(|validator| match &mut self.faults {
+            Some(injector) => injector.take_output(validator),
+            None => validator.take_output(),
+        })
     }
 
     fn execute_outputs(&mut self) {
@@ -234,20 +243,21 @@ impl Driver<'_> {
             match output {
                 Output::Send { recipients, bytes, is_bulk } => {
                     let priority = if is_bulk { Priority::Bulk } else { Priority::Control };
-                    recipients.into_iter().for_each(|recipient| {
-                        self.network.enqueue(self.peers.get_id(recipient), bytes.clone(), priority)
-                    });
+                    recipients
+                        .into_iter()
+                        .for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));
                 }
-                Output::Loopback(bytes) => self
-                    .validator
-                    .handle(Input::Message { sender: self.index, bytes }, self.node.clock.read()),
+                Output::Loopback(bytes) => self.supervisor.handle_loopback(bytes, self.node.clock.read()),
                 Output::Append(record) => self.node.log.append(record),
                 Output::Sync(sync_id) => self.node.log.request_sync(sync_id),
-                Output::Job(job) => self.worker.submit(job),
-                Output::SendFinalBlocks { recipient, from_height, block_count } => {
-                    self.history.request_blocks(recipient, from_height, block_count);
+                Output::Job(job) => {
+                    self.worker.submit(job, get_validator(&mut self.supervisor).get_identity().scheme.clone())
                 }
-                Output::Peers(peers) => self.network.set_persistent_peers(&self.peers.list_ids(peers)),
+                Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
+                    self.history.request_blocks(recipient, epoch, from_height, block_count);
+                }
+                Output::Peers(peers) => self.network.set_persistent_peers(&peers),
+                Output::EpochEntered(_) => unreachable!("the protocol is told of no change"),
                 Output::Preliminary { block, aggregate } => {
                     self.node.ledger.publish_preliminary(block, aggregate)
                 }

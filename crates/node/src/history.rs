@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
-use tiercert_protocol::{MAX_ANSWER_BYTES, Message};
+use tiercert_protocol::{Envelope, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{Error, Reader};
-use tiercert_types::{Epoch, EpochStart, Genesis, Height, TransactionIndex, ValidatorIndex};
+use tiercert_types::{Epoch, EpochStart, Genesis, Height, PeerId, TransactionIndex};
 use tokio::sync::mpsc;
 
 use crate::completion::Completion;
@@ -52,8 +52,10 @@ pub fn find_latest_epoch_start(reader: &Reader) -> Result<Option<Arc<EpochStart>
     Ok(None)
 }
 
+#[derive(Clone, Copy)]
 struct Request {
-    recipient: ValidatorIndex,
+    recipient: PeerId,
+    epoch: Epoch,
     from_height: Height,
     block_count: u32,
 }
@@ -94,8 +96,8 @@ impl History {
         Ok(Self { requests })
     }
 
-    pub fn request_blocks(&self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
-        self.requests.push(Request { recipient, from_height, block_count });
+    pub fn request_blocks(&self, recipient: PeerId, epoch: Epoch, from_height: Height, block_count: u32) {
+        self.requests.push(Request { recipient, epoch, from_height, block_count });
     }
 }
 
@@ -118,7 +120,8 @@ fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Co
     for height in request.from_height.iter_through(Height::MAX).take(request.block_count as usize) {
         let Ok(Some(encoded)) = reader.read_final_encoded(height) else { break };
         let Ok(bytes) = Message::encode_stored(&encoded) else { break };
-        completions.blocking_send(Completion::FinalBlock { recipient: request.recipient, bytes }).ok()?;
+        let (Request { recipient, epoch, .. }, bytes) = (*request, Envelope::encode(request.epoch, &bytes));
+        completions.blocking_send(Completion::FinalBlock { recipient, epoch, bytes }).ok()?;
         sent_bytes += encoded.len();
         if sent_bytes >= MAX_ANSWER_BYTES {
             break;
@@ -136,13 +139,15 @@ mod tests {
         let queue = RequestQueue::default();
         for (peer, height) in (1..=100).map(|height| (1, height)).chain([(2, 7)]) {
             queue.push(Request {
-                recipient: ValidatorIndex(peer),
+                recipient: PeerId(tiercert_types::ByteArray([peer; _])),
+                epoch: Epoch::ZERO,
                 from_height: Height(height),
                 block_count: 1,
             });
         }
         let served = std::iter::from_fn(|| queue.pop(Duration::ZERO));
-        let served: Vec<_> = served.map(|request| (request.recipient.0, request.from_height.0)).collect();
+        let served: Vec<_> =
+            served.map(|request| (request.recipient.0.0[0], request.from_height.0)).collect();
         assert_eq!(served, [(1, 100), (2, 7)]);
     }
 }

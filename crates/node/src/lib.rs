@@ -18,6 +18,7 @@ mod completion;
 pub mod control;
 mod drain;
 mod driver;
+mod epochs;
 mod follower;
 mod history;
 mod log_writer;
@@ -39,7 +40,7 @@ use tiercert_config::{FollowerSetup, NodeConfig, NodeSetup, ValidatorSetup, load
 use tiercert_crypto::BlsScheme;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{EpochSettings, Network, NetworkConfig, PeerInfo, SUPPORTED_PROTOCOL_VERSIONS};
-use tiercert_protocol::{Message, NodeIdentity, Setup, Validator};
+use tiercert_protocol::{Envelope, Message, NodeIdentity, Setup, Start, Supervisor};
 use tiercert_storage::Owner;
 use tiercert_types::{EpochInfo, Genesis, ValidatorIndex};
 use tokio::signal::unix::Signal;
@@ -122,7 +123,7 @@ fn start_as_validator(setup: ValidatorSetup, watchdog: Watchdog, stop_signals: [
         transport_seed,
         listen_address: config.listen_address.expect("a validator's configuration has listen_address"),
         protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
-        max_message_bytes: Message::MAX_SIZE,
+        max_message_bytes: Envelope::HEADER_BYTES + Message::MAX_SIZE,
         settings: EpochSettings::new(&epoch, Message::get_max_size(epoch.parameters.max_block_bytes)),
         shaping: config.development.shaping.clone(),
         use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
@@ -150,25 +151,26 @@ fn run_validator(
     scheme: Arc<BlsScheme>,
 ) -> Result<()> {
     let (genesis, faults) = (node.genesis.clone(), node.config.development.faults.clone());
+    let (info, identity) = (Arc::new(EpochInfo::from(&*genesis)), NodeIdentity { index, scheme });
     let setup = Setup {
         chain: (&*genesis).into(),
-        validators: (&*genesis).into(),
-        node: NodeIdentity { index, scheme: scheme.clone() },
+        info: info.clone(),
+        epochs: Arc::new(epochs::StoredEpochs { identity: identity.clone(), reader: node.reader.clone() }),
+        start: Start::Restart,
         durable_state: node.log.get_state().clone(),
         transaction_index: node.transaction_index.clone(),
         unindexed_heights: node.unindexed_heights.clone(),
         seed: rand::random(),
     };
     let mut driver = Driver {
-        index,
-        validator: Validator::new(setup, node.clock.read()),
+        supervisor: Supervisor::new(setup, node.clock.read()),
         network,
         peers: PeerDirectory::new(&node.ledger.get_epoch_info()),
         faults: genesis
             .development
-            .then(|| FaultInjector::new(genesis.clone(), index, scheme.clone(), rand::random())),
+            .then(|| FaultInjector::new((&*genesis).into(), info, identity, rand::random())),
         drain_requests: DrainRequests::default(),
-        worker: worker::Worker::start(scheme, node.completion_sender.clone())?,
+        worker: worker::Worker::start(node.completion_sender.clone())?,
         history: history::History::start(node.reader.clone(), node.completion_sender.clone())?,
         node,
     };

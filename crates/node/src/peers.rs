@@ -16,10 +16,6 @@ impl PeerDirectory {
         Self { indices: ids.iter().copied().zip(ValidatorIndex::iter_all(ids.len())).collect(), ids }
     }
 
-    pub fn get_id(&self, index: ValidatorIndex) -> PeerId {
-        self.ids[index]
-    }
-
     pub fn find_index(&self, id: PeerId) -> Option<ValidatorIndex> {
         self.indices.get(&id).copied()
     }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
 use tiercert_storage::{ProgressFile, Reader, SCRUB_INTERVAL, Scrubber};
-use tiercert_types::Height;
+use tiercert_types::{Height, PeerId};
 use tokio::sync::mpsc;
 
 use crate::{completion::Completion, threads::spawn_thread, ticker::Ticker};
@@ -109,7 +109,7 @@ impl DamageMonitor {
         }
     }
 
-    pub fn take_input(&mut self) -> Option<Input> {
+    pub fn take_input(&mut self) -> Option<Input<PeerId>> {
         let heights = self.reader.take_new_damage();
         let first = heights.first()?.0;
         self.request_store();

@@ -7,7 +7,7 @@ use std::sync::{
 };
 
 use anyhow::Result;
-use tiercert_crypto::{BlsScheme, get_thread_cpu_time};
+use tiercert_crypto::{Scheme, get_thread_cpu_time};
 use tiercert_protocol::{Input, Job};
 
 use tokio::sync::mpsc;
@@ -15,17 +15,17 @@ use tokio::sync::mpsc;
 use crate::completion::Completion;
 
 pub struct Worker {
-    jobs: SyncSender<Job>,
+    jobs: SyncSender<(Job, Arc<dyn Scheme>)>,
     combine_cpu_us: Arc<AtomicU64>,
 }
 
 impl Worker {
-    pub fn start(scheme: Arc<BlsScheme>, completions: mpsc::Sender<Completion>) -> Result<Self> {
-        let (jobs, receiver) = sync_channel::<Job>(1);
+    pub fn start(completions: mpsc::Sender<Completion>) -> Result<Self> {
+        let (jobs, receiver) = sync_channel::<(Job, Arc<dyn Scheme>)>(1);
         let combine_cpu_us = Arc::new(AtomicU64::new(0));
         let counter = combine_cpu_us.clone();
         crate::threads::spawn_thread("combine", move || {
-            for job in receiver {
+            for (job, scheme) in receiver {
                 let start = get_thread_cpu_time();
                 let result = job.run(&*scheme);
                 counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
@@ -37,8 +37,8 @@ impl Worker {
         Ok(Self { jobs, combine_cpu_us })
     }
 
-    pub fn submit(&self, job: Job) {
-        self.jobs.try_send(job).expect("the protocol has at most one job outstanding");
+    pub fn submit(&self, job: Job, scheme: Arc<dyn Scheme>) {
+        self.jobs.try_send((job, scheme)).expect("the protocol has at most one job outstanding");
     }
 
     pub fn get_combine_cpu_us(&self) -> u64 {

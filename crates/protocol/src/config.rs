@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use tiercert_consensus::{Schedule, SlotSchedule};
-use tiercert_types::{Epoch, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
+use tiercert_types::{Epoch, EpochInfo, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
 
-use crate::{
-    identity::{ChainIdentity, ValidatorSet},
-    topology::Topology,
-};
+use crate::{identity::ChainIdentity, topology::Topology};
 
 pub struct Config {
     pub chain_id: Hash,
@@ -27,18 +24,18 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(chain: ChainIdentity, validators: ValidatorSet, index: ValidatorIndex) -> Self {
-        let topology = Arc::new(Topology::new(&chain.chain_id, &validators));
+    pub fn new(chain: ChainIdentity, validators: &EpochInfo, index: ValidatorIndex) -> Self {
+        let topology = Arc::new(Topology::new(&chain.chain_id, validators));
         let view_ms = chain.slots.interval_ms.max(2 * validators.parameters.max_delay_ms);
         Self {
-            schedule: Schedule::new(topology.proposer_order.clone(), validators.threshold, view_ms),
+            schedule: Schedule::new(topology.proposer_order.clone(), validators.get_threshold(), view_ms),
             chain_id: chain.chain_id,
             slots: chain.slots,
             epoch: validators.epoch,
             validator_count: validators.members.len(),
-            threshold: validators.threshold,
+            threshold: validators.get_threshold(),
             share_width: validators.share_width,
-            parameters: validators.parameters,
+            parameters: validators.parameters.clone(),
             index,
             shard: topology.get_shard(index),
             region: topology.get_region(index),
@@ -88,15 +85,20 @@ impl Config {
 impl Config {
     /// Validator 0 of `validator_count` validators in one region, with the default parameters.
     pub fn for_test(validator_count: usize) -> Arc<Self> {
-        let member = crate::identity::Member { region: "a".into(), host: "host".into() };
-        let validators = ValidatorSet {
+        let member = tiercert_types::Member { region: "a".into(), host: "host".into(), ..Default::default() };
+        let validators = EpochInfo {
             epoch: Epoch::ZERO,
             members: vec![member; validator_count],
-            threshold: tiercert_types::get_threshold(validator_count),
+            protocol_version: tiercert_types::FIRST_PROTOCOL_VERSION,
+            group_key: Default::default(),
             share_width: 1,
             parameters: Parameters::default(),
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
-        Arc::new(Self::new(ChainIdentity { chain_id: Hash::default(), slots }, validators, ValidatorIndex(0)))
+        Arc::new(Self::new(
+            ChainIdentity { chain_id: Hash::default(), slots },
+            &validators,
+            ValidatorIndex(0),
+        ))
     }
 }

@@ -128,6 +128,15 @@ impl Drain {
         }
     }
 
+    /// A trial says nothing of another set, so it fails. A drained validator may already be stopping, and stays silent.
+    pub fn enter_epoch(mut self, outbox: &mut Outbox) -> Self {
+        if self.get_state() == Some(DrainState::Draining) {
+            self.resume_voting(DrainError::EpochEnded, outbox);
+        }
+        outbox.is_silent = self.phase.is_some();
+        Self { withheld: VecDeque::new(), proven_view: Counter::default(), ..self }
+    }
+
     pub fn get_state(&self) -> Option<DrainState> {
         self.phase.map(|phase| match phase {
             Phase::Drained => DrainState::Drained,

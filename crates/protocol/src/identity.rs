@@ -1,10 +1,12 @@
-//! What a validator is given once: its chain, the validator set of the epoch, and its own keys.
+//! What a validator is given: its chain, its keys in each epoch, and access to the epochs that have ended.
 
 use std::sync::Arc;
 
 use tiercert_consensus::SlotSchedule;
 use tiercert_crypto::Scheme;
-use tiercert_types::{Epoch, Genesis, Hash, Parameters, ValidatorIndex};
+use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Hash, ValidatorIndex};
+
+use crate::message::FullProof;
 
 /// What stays the same in every epoch.
 #[derive(Clone, Copy, Debug)]
@@ -13,26 +15,24 @@ pub struct ChainIdentity {
     pub slots: SlotSchedule,
 }
 
-#[derive(Clone, Debug)]
-pub struct Member {
-    pub region: String,
-    pub host: String,
-}
-
-/// The validators of one epoch, and the settings on which they agree. Their public keys are in the [`Scheme`].
-#[derive(Clone, Debug)]
-pub struct ValidatorSet {
-    pub epoch: Epoch,
-    /// By validator index.
-    pub members: Vec<Member>,
-    pub threshold: usize,
-    pub share_width: usize,
-    pub parameters: Parameters,
-}
-
+/// This node as a member of one epoch.
+#[derive(Clone)]
 pub struct NodeIdentity {
     pub index: ValidatorIndex,
     pub scheme: Arc<dyn Scheme>,
+}
+
+/// What the driver keeps across epochs. The methods are called rarely, and may read from the disk.
+pub trait EpochSource: Send + Sync {
+    /// Returns `None` unless `info` lists the keys of this node.
+    fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity>;
+
+    /// Returns the stored start of `epoch`, if it is readable.
+    fn read_start(&self, epoch: Epoch) -> Option<Arc<EpochStart>>;
+
+    /// Whether both certificates of `proof` are valid in the ended `epoch` and at one of its heights, or
+    /// `None` if its keys are unreadable.
+    fn verify_proof(&self, epoch: Epoch, proof: &FullProof) -> Option<bool>;
 }
 
 impl From<&Genesis> for ChainIdentity {
@@ -40,21 +40,5 @@ impl From<&Genesis> for ChainIdentity {
         let slots =
             SlotSchedule { origin_ms: genesis.genesis_time_ms, interval_ms: genesis.block_interval_ms };
         Self { chain_id: genesis.chain_id, slots }
-    }
-}
-
-impl From<&Genesis> for ValidatorSet {
-    fn from(genesis: &Genesis) -> Self {
-        let members = genesis.validators.iter().map(|validator| Member {
-            region: validator.region.clone(),
-            host: validator.get_initial_host().into(),
-        });
-        Self {
-            epoch: Epoch::ZERO,
-            members: members.collect(),
-            threshold: genesis.threshold,
-            share_width: genesis.share_width,
-            parameters: genesis.parameters.clone(),
-        }
     }
 }

@@ -160,7 +160,8 @@ impl Ingress<'_> {
                 transactions.iter().all(|(_, transaction)| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
             }
             Message::Stripes { proposal, stripes, announced, .. } => {
-                proposal.header.get_proposer().as_usize() < *validator_count
+                proposal.header.get_epoch() == self.config.epoch
+                    && proposal.header.get_proposer().as_usize() < *validator_count
                     && proposal.layout.is_well_formed()
                     && stripes.is_sorted_by(|first, second| first.0 < second.0)
                     && stripes.iter().all(|(index, _)| usize::from(*index) < proposal.layout.hashes.len())
@@ -231,7 +232,13 @@ impl Ingress<'_> {
             Message::Final { block, proof } => {
                 require(self.fetcher.needs_stored_block(proof.block_id.height, self.chain), Unneeded)?;
                 require(block.header.compute_hash() == proof.block_id.block_hash, Invalid)?;
-                let proof = self.verify_full(proof)?;
+                let proof = match block.header.get_epoch() {
+                    epoch if epoch < self.config.epoch => {
+                        require(self.chain.damage.get_heights().contains(&proof.block_id.height), Unneeded)?;
+                        self.verifier.verify_earlier_full(epoch, proof).ok_or(Unneeded)?.ok_or(Invalid)?
+                    }
+                    _ => self.verify_full(proof)?,
+                };
                 Message::Final { block: verify_body(block)?, proof }
             }
             Message::Block(block) => {

@@ -5,22 +5,34 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiercert_types::{
-    Aggregate, Block, DurableState, FullCertificate, Height, Record, SavedCertificate, TransactionIndex,
-    ValidatorIndex,
+    Aggregate, Block, DurableState, Epoch, EpochInfo, EpochStart, FullCertificate, Height, Record,
+    SavedCertificate, TransactionIndex, ValidatorIndex,
 };
 
 use crate::{
-    identity::{ChainIdentity, NodeIdentity, ValidatorSet},
+    identity::{ChainIdentity, EpochSource},
     job::{Job, JobResult},
+    next_epoch::NextEpoch,
 };
 
 /// Numbers the syncs of one process in ascending order.
 pub type SyncId = u64;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// The log may be old, so the restart rule applies.
+    Restart,
+    /// A final block of an earlier epoch covers a nonce of this process, which has not voted in this epoch yet. So no
+    /// process of this validator has, and it votes at once.
+    FirstProcess,
+}
+
 pub struct Setup {
     pub chain: ChainIdentity,
-    pub validators: ValidatorSet,
-    pub node: NodeIdentity,
+    /// That of `durable_state.epoch`.
+    pub info: Arc<EpochInfo>,
+    pub epochs: Arc<dyn EpochSource>,
+    pub start: Start,
     pub durable_state: DurableState,
     /// Holds the stored blocks from `TransactionIndex::get_first_height` on. The validator adds to it.
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
@@ -30,11 +42,12 @@ pub struct Setup {
     pub seed: u64,
 }
 
+/// `Peer` is an index for a [`Validator`](crate::Validator), and a `PeerId` for a [`Supervisor`](crate::Supervisor).
 #[derive(Debug)]
-pub enum Input {
+pub enum Input<Peer = ValidatorIndex> {
     /// What `sender` claims to be an encoded [`Message`](crate::Message).
     Message {
-        sender: ValidatorIndex,
+        sender: Peer,
         bytes: Bytes,
     },
     /// This sync and all earlier ones have completed.
@@ -42,16 +55,19 @@ pub enum Input {
     JobFinished(JobResult),
     /// A routing hint from the transport. It need not be complete.
     Reachability {
-        peer: ValidatorIndex,
+        peer: Peer,
         is_reachable: bool,
     },
     /// Further stored heights that are unreadable. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
     /// One block of an [`Output::SendFinalBlocks`] was sent. It counts against the budget of `recipient`.
     FinalBlockSent {
-        recipient: ValidatorIndex,
+        recipient: Peer,
+        epoch: Epoch,
         byte_count: usize,
     },
+    /// A change is ready. It is ignored unless it is for the epoch after the present one.
+    NextEpoch(NextEpoch),
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
     /// The process will exit once [`Validator::is_shutdown_complete`](crate::Validator::is_shutdown_complete).
@@ -62,15 +78,17 @@ pub enum Input {
     UndoDrain,
 }
 
+/// `Peer` is as in [`Input`].
 #[derive(Debug)]
-pub enum Output {
+pub enum Output<Peer = ValidatorIndex> {
     /// An encoded [`Message`](crate::Message). One that `is_bulk` may be overtaken by the others.
     Send {
-        recipients: Vec<ValidatorIndex>,
+        recipients: Vec<Peer>,
         bytes: Bytes,
         is_bulk: bool,
     },
-    /// A message to this validator in another role. Pass it back at once as an [`Input::Message`] from itself.
+    /// A message to this validator in another role. Pass it back at once with
+    /// [`Supervisor::handle_loopback`](crate::Supervisor::handle_loopback).
     Loopback(Bytes),
     Append(Record),
     Sync(SyncId),
@@ -78,13 +96,15 @@ pub enum Output {
     Job(Job),
     /// Send the stored blocks from `from_height` on with [`Message::encode_stored`](crate::Message::encode_stored),
     /// as far as they exist, and stop once their encodings have reached [`MAX_ANSWER_BYTES`](crate::MAX_ANSWER_BYTES).
+    /// Each goes into an [`Envelope`](crate::Envelope) of `epoch`.
     SendFinalBlocks {
-        recipient: ValidatorIndex,
+        recipient: Peer,
+        epoch: Epoch,
         from_height: Height,
         block_count: u32,
     },
     /// The peers to which connections should be kept open.
-    Peers(Vec<ValidatorIndex>),
+    Peers(Vec<Peer>),
     /// Emitted at consecutive heights after the stored tip.
     Preliminary {
         block: Arc<Block>,
@@ -97,4 +117,51 @@ pub enum Output {
     },
     /// Emitted at increasing heights, never above the last `Full`.
     Saved(SavedCertificate),
+    /// Precedes every output of the new epoch. The transport must admit the members of that epoch and of the previous one.
+    EpochEntered(Arc<EpochStart>),
+}
+
+impl<Peer> Input<Peer> {
+    /// Returns `None` if `convert` does.
+    pub(crate) fn map_peer<T>(self, convert: impl FnOnce(Peer) -> Option<T>) -> Option<Input<T>> {
+        Some(match self {
+            Self::Message { sender, bytes } => Input::Message { sender: convert(sender)?, bytes },
+            Self::Reachability { peer, is_reachable } => {
+                Input::Reachability { peer: convert(peer)?, is_reachable }
+            }
+            Self::FinalBlockSent { recipient, epoch, byte_count } => {
+                Input::FinalBlockSent { recipient: convert(recipient)?, epoch, byte_count }
+            }
+            Self::Synced(sync_id) => Input::Synced(sync_id),
+            Self::JobFinished(result) => Input::JobFinished(result),
+            Self::DamagedHeights(heights) => Input::DamagedHeights(heights),
+            Self::NextEpoch(next_epoch) => Input::NextEpoch(next_epoch),
+            Self::ResetMaxima => Input::ResetMaxima,
+            Self::Shutdown => Input::Shutdown,
+            Self::Drain => Input::Drain,
+            Self::UndoDrain => Input::UndoDrain,
+        })
+    }
+}
+
+impl<Peer> Output<Peer> {
+    pub(crate) fn map_peers<T>(self, convert: impl Fn(Peer) -> T) -> Output<T> {
+        match self {
+            Self::Send { recipients, bytes, is_bulk } => {
+                Output::Send { recipients: recipients.into_iter().map(convert).collect(), bytes, is_bulk }
+            }
+            Self::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
+                Output::SendFinalBlocks { recipient: convert(recipient), epoch, from_height, block_count }
+            }
+            Self::Peers(peers) => Output::Peers(peers.into_iter().map(convert).collect()),
+            Self::Loopback(bytes) => Output::Loopback(bytes),
+            Self::Append(record) => Output::Append(record),
+            Self::Sync(sync_id) => Output::Sync(sync_id),
+            Self::Job(job) => Output::Job(job),
+            Self::Preliminary { block, aggregate } => Output::Preliminary { block, aggregate },
+            Self::Full { height, certificate } => Output::Full { height, certificate },
+            Self::Saved(certificate) => Output::Saved(certificate),
+            Self::EpochEntered(start) => Output::EpochEntered(start),
+        }
+    }
 }

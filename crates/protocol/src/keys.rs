@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
 use tiercert_crypto::{Aggregation, Claim, Hint, Scheme, Share};
 use tiercert_types::{
-    Aggregate, Certificate, DurableState, FullCertificate, Hash, Signature, Statement, TransportSignature,
-    ValidatorIndex,
+    Aggregate, Certificate, DurableState, Epoch, FullCertificate, Hash, Signature, Statement,
+    TransportSignature, ValidatorIndex,
 };
 
 use crate::{
     config::Config,
+    identity::EpochSource,
     message::{Fact, FullProof, RoutedMessage, SignedEvidence, VerifiedProposal},
 };
 
@@ -41,7 +42,8 @@ pub fn get_preliminary(proof: &Verified<FullProof>) -> Verified<Certificate> {
     derive(Certificate { statement: proof.block_id.to_statement(), aggregate: proof.preliminary.clone() })
 }
 
-/// The certificates of the validator's own log, which were verified before they were written.
+/// The certificates of the validator's own log, which were verified before they were written. Those of an earlier
+/// epoch are left out, since they are under other keys.
 pub struct LoggedCertificates {
     pub pending: Vec<Verified<Certificate>>,
     pub tip: Option<Verified<FullProof>>,
@@ -50,13 +52,18 @@ pub struct LoggedCertificates {
 
 impl From<&DurableState> for LoggedCertificates {
     fn from(state: &DurableState) -> Self {
-        let saved = state.saved.clone().map(|saved| Certificate {
+        let saved = state.saved.clone().filter(|saved| saved.epoch == state.epoch).map(|saved| Certificate {
             statement: Statement::Store { height: saved.get_height() },
             aggregate: Aggregate { signers: saved.signers, signature: saved.signature },
         });
         Self {
             pending: state.proofs.values().cloned().map(derive).collect(),
-            tip: state.tip.as_ref().map(FullProof::from).map(derive),
+            tip: state
+                .tip
+                .as_ref()
+                .filter(|tip| tip.block.header.get_epoch() == state.epoch)
+                .map(FullProof::from)
+                .map(derive),
             saved: saved.map(derive),
         }
     }
@@ -67,6 +74,7 @@ impl From<&DurableState> for LoggedCertificates {
 pub struct Verifier {
     config: Arc<Config>,
     scheme: Arc<dyn Scheme>,
+    epochs: Arc<dyn EpochSource>,
     /// The hint of the latest message that had one, with the signature that it accompanied.
     received_hint: Arc<Mutex<Option<(Signature, Hint)>>>,
     check_count: Arc<AtomicU64>,
@@ -90,8 +98,17 @@ impl Verify<FullProof> for Verifier {
 }
 
 impl Verifier {
-    pub fn new(config: Arc<Config>, scheme: Arc<dyn Scheme>) -> Self {
-        Self { config, scheme, received_hint: Arc::default(), check_count: Arc::default() }
+    pub fn new(config: Arc<Config>, scheme: Arc<dyn Scheme>, epochs: Arc<dyn EpochSource>) -> Self {
+        Self { config, scheme, epochs, received_hint: Arc::default(), check_count: Arc::default() }
+    }
+
+    pub fn get_epochs(&self) -> Arc<dyn EpochSource> {
+        self.epochs.clone()
+    }
+
+    /// Verifies `proof` for a block of the ended `epoch`. The outer `None` means that the keys are unreadable.
+    pub fn verify_earlier_full(&self, epoch: Epoch, proof: FullProof) -> Option<Option<Verified<FullProof>>> {
+        self.epochs.verify_proof(epoch, &proof).map(|is_valid| is_valid.then(|| derive(proof)))
     }
 
     /// The number of verifications by this value and its clones.

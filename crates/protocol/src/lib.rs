@@ -1,8 +1,8 @@
 //! The validator as a state machine without I/O, threads or a clock.
 //!
-//! A driver passes each [`Input`] to [`Validator::handle`], then calls [`Validator::advance`] until it
-//! returns `false`. After each call it executes, in order, what [`Validator::take_output`] yields. It calls
-//! `advance` again at [`Validator::get_deadline_us`]. The node and the simulator are such drivers.
+//! A driver passes each [`Input`] to [`Supervisor::handle`], then calls [`Supervisor::advance`] until it
+//! returns `false`. After each call it executes, in order, what [`Supervisor::take_output`] yields. It calls
+//! `advance` again at [`Supervisor::get_deadline_us`]. The node and the simulator are such drivers.
 //!
 //! The driver guarantees that the sender of each message is authenticated, and that it reports
 //! [`Input::Synced`] only after every record appended before that [`Output::Sync`] is durable. Messages may
@@ -28,6 +28,7 @@ mod job;
 mod keys;
 mod log;
 mod message;
+mod next_epoch;
 mod nonce;
 mod nonce_relay;
 mod overlay;
@@ -39,6 +40,7 @@ mod schedule;
 mod shutdown;
 mod silence;
 mod staleness;
+mod supervisor;
 mod sync;
 mod sync_latency;
 mod threshold;
@@ -48,10 +50,9 @@ mod topology;
 mod traces;
 mod validator;
 
-pub use chain::NextEpoch;
 pub use coding::{StripeLayout, StripeSet};
-pub use identity::{ChainIdentity, Member, NodeIdentity, ValidatorSet};
-pub use interface::{Input, Output, Setup, SyncId};
+pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
+pub use interface::{Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MAX_ANSWER_BYTES,
@@ -59,7 +60,9 @@ pub use message::{
     RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
     VerifiedMessage,
 };
+pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;
+pub use supervisor::{Envelope, Supervisor};
 pub use tiercert_consensus::BlockId;
 pub use time::Time;
 pub use validator::Validator;

@@ -77,6 +77,14 @@ impl Log {
         self.requested_sync
     }
 
+    /// As [`Log::request_sync`], but the caller passes the sync to the driver. All outputs must have been taken.
+    pub fn reserve_sync(&mut self) -> SyncId {
+        self.is_deferring = false;
+        let sync_id = self.request_sync();
+        self.outputs.clear();
+        sync_id
+    }
+
     fn issue_sync(&mut self) {
         (self.is_issued_sync_queued, self.issued_sync) = (self.is_disk_busy(), self.requested_sync);
         self.outputs.push_back(Output::Sync(self.requested_sync));

@@ -12,11 +12,15 @@ pub const MAX_EVIDENCE_COUNT: usize = 3;
 /// How many views ahead connections are opened for a role.
 pub const CONNECT_AHEAD_VIEWS: u64 = 5;
 
-/// Stands for the genesis as the parent of the first block.
-pub fn build_genesis_block(config: &Config) -> Arc<Block> {
+/// Stands for the parent of the epoch's first block, with all validators active: `last_block` of the previous epoch, or
+/// the genesis. It does not match its header, so it is never sent or stored.
+pub fn build_epoch_root(last_block: Option<&Block>, config: &Config) -> Arc<Block> {
     let metadata = Metadata::for_genesis(config.validator_count);
     let mut block = Block::seal(Header::default(), metadata.encode(&Commitments::default()), []);
     block.hash = config.chain_id;
+    if let Some(last_block) = last_block {
+        (block.header, block.hash) = (last_block.header.clone(), last_block.hash);
+    }
     Arc::new(block)
 }
 

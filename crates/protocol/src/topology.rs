@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use tiercert_consensus::compute_proposer_order;
-use tiercert_types::{Hash, ValidatorIndex, development::CombineMode};
-
-use crate::identity::ValidatorSet;
+use tiercert_types::{EpochInfo, Hash, ValidatorIndex, development::CombineMode};
 
 /// A host with at least this many validators of a region has cells of its own, however many hosts the region has.
 const CROWDED_HOST_SIZE: usize = 8;
@@ -57,7 +55,7 @@ fn interleave(lists: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
 }
 
 impl Topology {
-    pub fn new(chain_id: &Hash, validators: &ValidatorSet) -> Self {
+    pub fn new(chain_id: &Hash, validators: &EpochInfo) -> Self {
         let validator_count = validators.members.len();
         let mut placements = vec![Placement::default(); validator_count];
         let mut hosts = BTreeMap::new();

@@ -1,5 +1,6 @@
 //! Owns the parts of the validator, and passes inputs and results between them.
 
+mod handover;
 mod messages;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use crate::{
     data::{Arrival, Proposals, Transactions, seal_block},
     drain::{Drain, ServiceStatus},
     freshness::Freshness,
+    identity::NodeIdentity,
     interface::{Input, Output, Setup},
     keys::{Signer, Verifier, get_preliminary},
     log::Log,
@@ -48,6 +50,7 @@ use crate::{
 
 pub struct Validator {
     config: Arc<Config>,
+    node: NodeIdentity,
     signer: Signer,
     presigning: Presigning,
     verifier: Verifier,
@@ -102,20 +105,32 @@ const STEPS: [fn(&mut Validator); 10] = [
 ];
 
 impl Validator {
-    pub fn new(setup: Setup, now: Time) -> Self {
-        let Setup { chain, validators, node, durable_state, transaction_index, unindexed_heights, seed } =
+    pub(crate) fn new(setup: Setup, node: NodeIdentity, now: Time) -> Self {
+        let log = Log::new(setup.durable_state.get_tip_height());
+        Self::with_log(setup, node, log, now)
+    }
+
+    fn with_log(setup: Setup, node: NodeIdentity, mut log: Log, now: Time) -> Self {
+        let Setup { chain, info, epochs, start, durable_state, transaction_index, unindexed_heights, seed } =
             setup;
-        let config = Arc::new(Config::new(chain, validators, node.index));
+        let config = Arc::new(Config::new(chain, &info, node.index));
         let signer = Signer::new(config.chain_id, node.scheme.clone());
-        let verifier = Verifier::new(config.clone(), node.scheme);
+        let verifier = Verifier::new(config.clone(), node.scheme.clone(), epochs);
         let chain =
             Chain::restore(config.clone(), &durable_state, transaction_index, Damage::new(unindexed_heights));
-        let (mut rng, mut log) = (ChaCha8Rng::seed_from_u64(seed), Log::new(chain.get_full_height()));
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut context = Context::new(config.clone(), rng.random());
         context.set_time(now);
         let readiness = Readiness::new();
         Self {
-            agreement: Agreement::restore(config.clone(), verifier.clone(), &durable_state, &chain, &mut log),
+            agreement: Agreement::restore(
+                config.clone(),
+                verifier.clone(),
+                &durable_state,
+                start,
+                &chain,
+                &mut log,
+            ),
             overlay: Overlay::new(config.clone(), signer.clone(), verifier.clone()),
             threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
             presigning: Presigning::default(),
@@ -140,6 +155,7 @@ impl Validator {
             outbox: Outbox::new(config.clone(), now),
             budget: Budget::default(),
             config,
+            node,
             signer,
             verifier,
             context,
@@ -148,7 +164,11 @@ impl Validator {
         }
     }
 
-    pub fn handle(&mut self, input: Input, now: Time) {
+    pub fn get_identity(&self) -> &NodeIdentity {
+        &self.node
+    }
+
+    pub(crate) fn handle(&mut self, input: Input, now: Time) {
         self.context.set_time(now);
         let settled_at = self.settled_at.take();
         match input {
@@ -172,7 +192,7 @@ impl Validator {
                 self.context.failures.set_reachable(peer, is_reachable)
             }
             Input::DamagedHeights(heights) => self.chain.damage.insert_heights(heights),
-            Input::FinalBlockSent { recipient, byte_count } => {
+            Input::FinalBlockSent { recipient, byte_count, .. } => {
                 self.budget.charge_work(
                     Account::Transfers,
                     recipient,
@@ -184,6 +204,10 @@ impl Validator {
             Input::Shutdown => self.shutdown = Some(Shutdown::new(&self.chain, &self.context)),
             Input::Drain => self.drain.start(&self.chain),
             Input::UndoDrain => self.drain.resume_voting(DrainError::Cancelled, &mut self.outbox),
+            Input::NextEpoch(next) if next.get_info().epoch == self.config.epoch + 1 => {
+                self.chain.next_epoch = Some(next)
+            }
+            Input::NextEpoch(_) => {}
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -541,7 +565,12 @@ impl Validator {
         let is_proposal_due = agreement.is_voting(chain)
             && agreement.get_proposal_time_us(chain, context)
                 <= context.get_deadline_us(context.timeouts.delay_us);
-        self.log.poll_deferred_sync(max_wait_us, is_proposal_due, &mut self.outbox.timers);
+        // The next epoch waits for this sync.
+        let is_ending = chain.get_final_next_epoch_hash().is_some();
+        if is_ending && self.log.get_synced_height() < chain.get_full_height() && !self.log.is_syncing() {
+            self.log.request_sync();
+        }
+        self.log.poll_deferred_sync(max_wait_us, is_proposal_due && !is_ending, &mut self.outbox.timers);
     }
 
     fn advance_overlay(&mut self) {

@@ -7,11 +7,11 @@ use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
 use tiercert_types::{
-    Aggregate, Bitmap, FullCertificate, Genesis, GenesisValidator, Hash, Parameters, Statement,
-    ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisValidator, Hash, Parameters,
+    PeerId, Statement, ValidatorIndex, get_threshold,
 };
 
-use crate::{Property, mock::MockScheme};
+use crate::{NodeId, Property, mock::MockScheme};
 
 /// The wall clock at simulated time 0.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
@@ -30,18 +30,20 @@ pub struct HostConfig {
 #[derive(Clone, Debug)]
 pub struct Config {
     pub seed: u64,
-    /// The region of each validator.
+    /// The region of each node.
     pub regions: Vec<usize>,
+    /// This many of the last nodes are not in the genesis. Their logs start as lost.
+    pub joiner_count: usize,
     /// The one-way delay between each pair of regions.
     pub delays_ms: Vec<Vec<u64>>,
     pub parameters: Parameters,
     pub block_interval_ms: u64,
     pub share_width: usize,
-    pub byzantine: Vec<ValidatorIndex>,
+    pub byzantine: Vec<NodeId>,
     /// The Byzantine validators that run a second process with the same keys.
-    pub twins: Vec<ValidatorIndex>,
+    pub twins: Vec<NodeId>,
     /// Two Byzantine validators whose vote keys add up to the identity. It is ignored with `uses_bls`.
-    pub opposite_vote_keys: Option<[ValidatorIndex; 2]>,
+    pub opposite_vote_keys: Option<[NodeId; 2]>,
     pub uses_bls: bool,
     /// If set, processes wait for the cores and the disk of their host. Otherwise the protocol thread takes no time.
     pub hosts: Option<HostConfig>,
@@ -63,6 +65,7 @@ impl Config {
         Self {
             seed: 1,
             regions: (0..validator_count).map(|index| index * 3 / validator_count).collect(),
+            joiner_count: 0,
             delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
             parameters: Parameters::default(),
             block_interval_ms: 500,
@@ -80,14 +83,32 @@ impl Config {
         }
     }
 
+    /// Returns the configuration of a genesis that consists of `nodes`, with their indices in place of their ids.
+    pub(crate) fn select_members(&self, nodes: &[NodeId]) -> Self {
+        let find_index =
+            |node: &NodeId| nodes.iter().position(|other| other == node).map(ValidatorIndex::from_usize);
+        Self {
+            regions: nodes.iter().map(|&node| self.regions[node]).collect(),
+            joiner_count: 0,
+            byzantine: self.byzantine.iter().filter_map(find_index).collect(),
+            twins: self.twins.iter().filter_map(find_index).collect(),
+            opposite_vote_keys: self
+                .opposite_vote_keys
+                .and_then(|[first, second]| Some([find_index(&first)?, find_index(&second)?])),
+            ..self.clone()
+        }
+    }
+
     /// Sets `hosts` and `models_connections`.
     pub fn with_hosts(self, host_count: usize, cores_per_host: usize) -> Self {
         Self { hosts: Some(HostConfig { host_count, cores_per_host }), models_connections: true, ..self }
     }
 }
 
-/// The genesis and every validator's secrets.
+/// The set of one epoch, and every validator's secrets.
 pub struct Keys {
+    pub info: Arc<EpochInfo>,
+    /// The same set, with the chain's id and schedule.
     pub genesis: Arc<Genesis>,
     pub schemes: Vec<Arc<dyn Scheme>>,
 }
@@ -131,7 +152,17 @@ impl Keys {
             }
             schemes.into_iter().map(|scheme| Arc::new(scheme) as _).collect()
         };
-        Self { genesis, schemes }
+        Self { info: Arc::new((&*genesis).into()), genesis, schemes }
+    }
+
+    /// `config` lists only `nodes`.
+    pub fn for_epoch(config: &Config, chain_id: Hash, epoch: Epoch, nodes: &[NodeId]) -> Self {
+        let Self { genesis, schemes, .. } = Self::new(config);
+        let mut genesis = Genesis { chain_id, ..Arc::unwrap_or_clone(genesis) };
+        for (validator, &node) in genesis.validators.iter_mut().zip(nodes) {
+            validator.transport_key = Some(derive_mock_peer_id(node).0);
+        }
+        Self { info: Arc::new(EpochInfo { epoch, ..(&genesis).into() }), genesis: Arc::new(genesis), schemes }
     }
 
     /// The permutation that the schedule follows.
@@ -170,6 +201,10 @@ impl Keys {
     }
 }
 
+pub fn derive_mock_peer_id(node: NodeId) -> PeerId {
+    PeerId(Hash::compute(&[&node.0.to_be_bytes()]))
+}
+
 fn build_keyless_genesis(config: &Config) -> Genesis {
     let build_entry = |index| GenesisValidator {
         index,
@@ -177,7 +212,7 @@ fn build_keyless_genesis(config: &Config) -> Genesis {
         address: String::new(),
         vote_key: Default::default(),
         proof_of_possession: None,
-        transport_key: None,
+        transport_key: Some(derive_mock_peer_id(ValidatorIndex(index)).0),
         share_keys: Vec::new(),
         initial_host: None,
         digest: None,

@@ -8,19 +8,19 @@ use std::{
 use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Validator};
+use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Start, Supervisor, Time, Validator};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, ClientId, FinalBlock, Genesis, GenesisValidator, Hash, Height, Level,
-    Parameters, Record, Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
+    Aggregate, Bitmap, Block, ClientId, EpochInfo, FinalBlock, Genesis, GenesisValidator, Hash, Height,
+    Level, Parameters, Record, Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
 };
 
 use crate::{
     DropRule, HeapUsage, MILLISECOND, Process, ProcessId, Property, Simulation, Tactics, Traffic, Violation,
+    checker::Checker,
     config::GENESIS_TIME_MS,
-    costs::MeteredScheme,
     disk::{Disk, DiskFault},
     network::Packet,
-    simulation::{Event, Instance},
+    simulation::{Event, Instance, NodeEpochs},
 };
 
 const POLL_INTERVAL_US: u64 = 20 * MILLISECOND;
@@ -28,46 +28,100 @@ const POLL_INTERVAL_US: u64 = 20 * MILLISECOND;
 impl Simulation {
     /// Starts `process` from its disk, unless it is running.
     pub fn start(&mut self, process: ProcessId) {
-        let Process { index, disk, faults, instance: None, .. } = &self.processes[process] else { return };
-        self.checker.reset_caused_work(process);
-        self.checker.record_start(*index, &disk.state);
+        if self.processes[process].instance.is_none() {
+            self.start_instance(process, Start::Restart, self.now_us);
+            self.try_join(process);
+        }
+    }
+
+    /// What a process reads of `epoch`.
+    fn get_epoch_info(&self, epoch: usize) -> Arc<EpochInfo> {
+        let keys = &self.epochs[epoch].keys;
+        if epoch == 0 && !Arc::ptr_eq(&self.genesis, &keys.genesis) {
+            Arc::new((&*self.genesis).into())
+        } else {
+            keys.info.clone()
+        }
+    }
+
+    /// Returns `None` unless `process` is a member of `epoch`.
+    pub(crate) fn build_injector(&mut self, process: ProcessId, epoch: usize) -> Option<FaultInjector> {
+        let Process { node, faults, .. } = &self.processes[process];
+        let index = self.epochs[epoch].find_index(*node)?;
+        let identity = NodeIdentity { index, scheme: self.epochs[epoch].keys.schemes[index].clone() };
+        let mut injector = FaultInjector::new(
+            (&*self.genesis).into(),
+            self.get_epoch_info(epoch),
+            identity,
+            self.rng.random(),
+        );
+        injector.set_faults(faults.clone());
+        self.record_forger(process);
+        Some(injector)
+    }
+
+    /// Calls `action` with each checker whose epoch lists `process`, and its index there.
+    fn visit_checkers(&mut self, process: ProcessId, action: impl Fn(&mut Checker, ValidatorIndex)) {
+        for epoch in &mut self.epochs {
+            if let Some(index) = epoch.find_index(self.processes[process].node) {
+                action(&mut epoch.checker, index);
+            }
+        }
+    }
+
+    fn record_forger(&mut self, process: ProcessId) {
+        let faults = &self.processes[process].faults;
+        if faults.forge_probability + faults.stale_probability > 0.0 {
+            self.visit_checkers(process, Checker::record_forger);
+        }
+    }
+
+    /// The process has run since `started_at_us`, which is earlier than now for a joiner.
+    pub(crate) fn start_instance(&mut self, process: ProcessId, start: Start, started_at_us: u64) {
+        let (epoch, index) = (self.get_process_epoch(process), self.find_index(process));
+        let (info, injector) = (self.get_epoch_info(epoch), self.build_injector(process, epoch));
+        let Process { node, disk, .. } = &self.processes[process];
+        let checker = &mut self.epochs[epoch].checker;
+        checker.reset_caused_work(process);
+        index.inspect(|&index| checker.record_start(index, &disk.state, started_at_us));
         let (tip_height, saved_height) =
             (disk.state.get_tip_height(), disk.state.saved.as_ref().map(|saved| saved.get_height()));
-        let (clocks, mut heap) = (self.get_clocks(process), HeapUsage::default());
+        let clocks = Time { monotonic_us: self.now_us - started_at_us, ..self.get_clocks(process) };
+        let (peer_id, mut heap) = (self.peer_ids[*node], HeapUsage::default());
         let transaction_index =
             heap.measure(|| Arc::new(RwLock::new(disk.build_transaction_index(&self.genesis))));
-        let scheme = &self.keys.schemes[*index];
-        let mut injector =
-            FaultInjector::new(self.genesis.clone(), *index, scheme.clone(), self.rng.random());
-        injector.set_faults(faults.clone());
-        let scheme = Arc::new(MeteredScheme { scheme: scheme.clone(), meter: self.meter.clone() });
-        let validator = heap.measure(|| {
+        let supervisor = heap.measure(|| {
             let setup = Setup {
                 chain: (&*self.genesis).into(),
-                validators: (&*self.genesis).into(),
-                node: NodeIdentity { index: *index, scheme: scheme.clone() },
+                info,
+                epochs: Arc::new(NodeEpochs {
+                    peer_id,
+                    registry: self.registry.clone(),
+                    meter: self.meter.clone(),
+                }),
+                start,
                 unindexed_heights: disk.list_unindexed_heights(&self.genesis),
                 durable_state: disk.state.clone(),
                 transaction_index: transaction_index.clone(),
                 seed: self.rng.random(),
             };
-            let mut validator = Validator::new(setup, clocks);
-
-            validator.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
-            validator
+            let mut supervisor = Supervisor::new(setup, clocks);
+            supervisor.handle(Input::DamagedHeights(disk.damaged_heights.iter().copied().collect()), clocks);
+            supervisor
         });
         self.sequence_number += 1;
         self.processes[process].instance = Some(Instance {
-            validator,
+            supervisor,
+            epoch,
+            knows_change: false,
             injector,
-            scheme,
             transaction_index,
             heap,
             max_wall_us: 0,
             is_ready: false,
 
             id: self.sequence_number,
-            started_at_us: self.now_us,
+            started_at_us,
             wake_at_us: u64::MAX,
             last_sync_us: 0,
             unsynced_bytes: 0,
@@ -79,6 +133,7 @@ impl Simulation {
             heights: [tip_height, tip_height, saved_height.unwrap_or(Height::ZERO)],
         });
         self.schedule_wake(self.now_us, process);
+        self.announce_change(process);
         for peer in 0..self.processes.len() {
             if self.has_persistent_peer(peer, process) {
                 self.dial_peer(peer, process);
@@ -88,8 +143,7 @@ impl Simulation {
                 .as_mut()
                 .is_some_and(|instance| instance.unreachable.remove(&process))
             {
-                let input =
-                    Input::Reachability { peer: ValidatorIndex::from_usize(process), is_reachable: true };
+                let input = Input::Reachability { peer: peer_id, is_reachable: true };
                 self.schedule(
                     self.now_us + 4 * self.network.get_delay_us(peer, process),
                     peer,
@@ -102,8 +156,8 @@ impl Simulation {
     /// Stops `process`, of whose unsynced records a random prefix survives.
     pub fn crash(&mut self, process: ProcessId) {
         self.check_blame(process);
-        let Process { index, disk, instance, .. } = &mut self.processes[process];
-        self.checker.remove_stripe_sender(*index);
+        self.visit_checkers(process, Checker::remove_stripe_sender);
+        let Process { disk, instance, .. } = &mut self.processes[process];
         if self.rng.random() {
             disk.sync(self.rng.random_range(disk.get_synced_count()..=disk.get_appended_count()));
         }
@@ -122,7 +176,7 @@ impl Simulation {
     /// Stops every process at once, and edits the genesis that later starts read.
     pub fn change_parameters(&mut self, parameters: Parameters) {
         (0..self.processes.len()).for_each(|process| self.crash(process));
-        let max_block_bytes = &mut self.checker.memory_budget.max_block_bytes;
+        let max_block_bytes = &mut self.epochs[0].checker.memory_budget.max_block_bytes;
         *max_block_bytes = parameters.max_block_bytes.max(*max_block_bytes);
         Arc::make_mut(&mut self.genesis).parameters = parameters;
     }
@@ -132,27 +186,28 @@ impl Simulation {
         &mut Arc::make_mut(&mut self.genesis).validators[index]
     }
 
-    /// Stops `process`, and adds `record` to its synced log.
+    /// Stops `process`, and adds `record`, of epoch 0, to its synced log.
     pub fn write_record(&mut self, process: ProcessId, record: Record) {
         self.crash(process);
-        let Process { index, disk, .. } = &mut self.processes[process];
-        let record = self.checker.copy_record(&record);
-        self.checker.check_record(*index, &record, u64::MAX);
+        let (Process { node, disk, .. }, checker) =
+            (&mut self.processes[process], &mut self.epochs[0].checker);
+        let record = checker.copy_record(&record);
+        checker.check_record(*node, &record, u64::MAX);
         disk.append(record);
         disk.sync(disk.get_appended_count());
     }
 
     pub fn assemble_aggregate(&self, statement: &Statement, signers: Bitmap) -> Option<Aggregate> {
-        self.keys.assemble_aggregate(statement, signers)
+        self.get_current().keys.assemble_aggregate(statement, signers)
     }
 
     /// Returns `block` with both certificates, from the keys of at least t `signers`.
     pub fn certify_block(&self, block: Block, signers: Bitmap) -> Option<FinalBlock> {
         let statement = BlockId::new(&block).to_statement();
-        let full = self.keys.assemble_full(&statement, &signers)?;
+        let full = self.get_current().keys.assemble_full(&statement, &signers)?;
         Some(FinalBlock {
             block: block.into(),
-            preliminary: self.keys.assemble_aggregate(&statement, signers)?,
+            preliminary: self.get_current().keys.assemble_aggregate(&statement, signers)?,
             full,
         })
     }
@@ -166,8 +221,9 @@ impl Simulation {
     /// Stops `process` and replaces its disk.
     pub fn replace_disk(&mut self, process: ProcessId, fault: DiskFault) {
         self.crash(process);
-        let Process { index, disk, backup, .. } = &mut self.processes[process];
-        self.checker.record_disk_fault(*index, fault, disk.get_synced_height());
+        let lost_height = self.processes[process].disk.get_synced_height();
+        self.visit_checkers(process, |checker, index| checker.record_disk_fault(index, fault, lost_height));
+        let Process { disk, backup, .. } = &mut self.processes[process];
         *disk = if fault == DiskFault::Empty { Disk::new_empty() } else { backup.clone() };
         disk.state.is_copy |= fault == DiskFault::Copy;
     }
@@ -196,6 +252,7 @@ impl Simulation {
         let events =
             self.processes[process].instance.as_mut().and_then(|instance| instance.paused_events.take());
         events.into_iter().flatten().for_each(|event| self.dispatch(process, event));
+        self.try_join(process);
     }
 
     /// As SIGTERM does. The caller ends the process once its shutdown is complete.
@@ -214,19 +271,17 @@ impl Simulation {
 
     /// Sets the faults of the injector and `delay_ms`. They outlast restarts.
     pub fn set_faults(&mut self, process: ProcessId, faults: Faults) {
-        if faults.forge_probability + faults.stale_probability > 0.0 {
-            self.checker.record_forger(self.processes[process].index);
-        }
         self.processes[process].faults = faults.clone();
-        if let Some(instance) = &mut self.processes[process].instance {
-            instance.injector.set_faults(faults);
+        self.record_forger(process);
+        if let Some(Instance { injector: Some(injector), .. }) = &mut self.processes[process].instance {
+            injector.set_faults(faults);
         }
     }
 
     /// Sets the clock of `process` back by `lag_us`, and delays all that it receives by as much.
     pub fn set_lag(&mut self, process: ProcessId, lag_us: u64) {
         self.processes[process].clock_offset_us = -(lag_us as i64);
-        let get_region = |process: ProcessId| self.config.regions[self.processes[process].index];
+        let get_region = |process: ProcessId| self.config.regions[self.processes[process].node];
         for sender in 0..self.processes.len() {
             let delay_us = self.config.delays_ms[get_region(sender)][get_region(process)] * MILLISECOND;
             self.network.set_delay_us(sender, process, delay_us + lag_us);
@@ -234,7 +289,8 @@ impl Simulation {
     }
 
     pub fn set_tactics(&mut self, tactics: Tactics) {
-        self.adversary.set_tactics(tactics);
+        let epoch_count = self.get_epoch() + 1;
+        self.epochs[..epoch_count].iter_mut().for_each(|epoch| epoch.adversary.set_tactics(tactics));
     }
 
     /// Delivers `message` to `process` at once, as if the Byzantine validator `sender` had sent it.
@@ -245,7 +301,11 @@ impl Simulation {
 
     /// Delivers `message` to `process` at once. If `sender` is correct, it must have sent `message` earlier.
     pub fn deliver_message(&mut self, sender: ValidatorIndex, process: ProcessId, message: Message) {
-        self.schedule(self.now_us, process, Event::Message { sender, packet: Packet::new(message) });
+        self.schedule(
+            self.now_us,
+            process,
+            Event::Message { sender, packet: Packet::new(self.get_process_epoch(process), message) },
+        );
     }
 
     /// Drops all messages from `group` to the other processes, and unless `is_one_way` the reverse too.
@@ -281,7 +341,7 @@ impl Simulation {
         }
     }
 
-    /// Returns `None` if `process` is down or paused.
+    /// Returns `None` if `process` is down, paused or no validator.
     pub fn submit(&mut self, process: ProcessId, transaction: &Transaction) -> Option<Result<(), Refusal>> {
         self.submit_as(ClientId::default(), process, transaction)
     }
@@ -294,12 +354,12 @@ impl Simulation {
     ) -> Option<Result<(), Refusal>> {
         let instance =
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
-        let result = instance.call(|validator| {
+        let result = instance.call(|supervisor| {
             let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
-            validator.submit(transaction.compute_id(), copy, client)
+            Some(supervisor.get_validator_mut()?.submit(transaction.compute_id(), copy, client))
         });
         self.schedule_wake(self.now_us, process);
-        Some(result)
+        result
     }
 
     /// Runs until `condition` holds, and returns the time that took. `goal` names it in the violation.
@@ -340,7 +400,9 @@ impl Simulation {
 
     fn check_blame(&mut self, process: ProcessId) {
         if let Some(validator) = self.get_validator(process).filter(|_| self.is_correct(process)) {
-            self.checker.check_blame(process, &validator.get_diagnostics().statistics.blamed);
+            let (epoch, blamed) =
+                (self.get_process_epoch(process), validator.get_diagnostics().statistics.blamed);
+            self.epochs[epoch].checker.check_blame(process, &blamed);
         }
     }
 
@@ -355,7 +417,7 @@ impl Simulation {
     }
 
     pub fn get_validator(&self, process: ProcessId) -> Option<&Validator> {
-        self.processes[process].instance.as_ref().map(|instance| &instance.validator)
+        self.processes[process].instance.as_ref()?.supervisor.get_validator()
     }
 
     pub fn get_state(&self, process: ProcessId) -> Option<State> {
@@ -381,11 +443,11 @@ impl Simulation {
 
     /// Every block that some validator delivered, in order.
     pub fn get_chain(&self) -> &[Arc<Block>] {
-        &self.checker.chain
+        &self.get_current().checker.chain
     }
 
     pub fn is_included(&self, transaction_id: &Hash) -> bool {
-        self.checker.transaction_heights.contains_key(transaction_id)
+        self.get_current().checker.transaction_heights.contains_key(transaction_id)
     }
 
     /// The heap of the running `process` since its start.
@@ -395,12 +457,14 @@ impl Simulation {
 
     /// Whether `process` is not Byzantine. It may have lost its disk.
     pub fn is_correct(&self, process: ProcessId) -> bool {
-        !self.config.byzantine.contains(&self.processes[process].index)
+        !self.config.byzantine.contains(&self.processes[process].node)
     }
 
     /// Whether `process` counts among the f: it is Byzantine, or has not yet recovered from a disk fault.
     pub fn is_faulty(&self, process: ProcessId) -> bool {
-        !self.is_correct(process) || self.checker.is_restoring(self.processes[process].index)
+        let epoch = self.get_current();
+        let index = epoch.find_index(self.processes[process].node);
+        !self.is_correct(process) || index.is_some_and(|index| epoch.checker.is_restoring(index))
     }
 
     pub fn describe_processes(&self) -> String {

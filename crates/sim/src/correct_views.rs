@@ -14,7 +14,7 @@ impl Simulation {
         let views =
             BTreeSet::from_iter(self.get_chain()[first_index..].iter().map(|block| block.header.get_view()));
         let (first, last) = (views.first().unwrap_or(&View::ZERO), views.last().unwrap_or(&View::ZERO));
-        let schedule = self.keys.build_schedule();
+        let schedule = self.get_current().keys.build_schedule();
         // A Byzantine process that lacks the parent crafts no proposal.
         let is_byzantine = |view: View| {
             let root = self.get_chain().iter().rfind(|block| block.header.get_view() < view)?;
@@ -27,14 +27,14 @@ impl Simulation {
         };
         let is_lost = |view: &View| {
             !views.contains(view)
-                && !self.adversary.crafted_views.contains(view)
+                && !self.get_current().adversary.crafted_views.contains(view)
                 && is_byzantine(*view) != Some(true)
         };
         let lost_views = Vec::from_iter(first.iter_through(*last).filter(is_lost));
         if !lost_views.is_empty() {
             let detail =
                 format!("correct proposers lost {lost_views:?}, and {} blocks became final", views.len());
-            self.checker.report(Property::Progress, detail);
+            self.get_current_mut().checker.report(Property::Progress, detail);
         }
         self.run_for(0)
     }

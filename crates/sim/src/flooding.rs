@@ -14,7 +14,8 @@ const MAX_ADDED_DELAY_US: u64 = 25 * MILLISECOND;
 impl Simulation {
     /// Replaces any earlier flood. It is independent of the [`Tactics`](crate::Tactics).
     pub fn start_flood(&mut self, flood: Flood, duration_us: u64) {
-        self.adversary.start_flood(flood, self.now_us.saturating_add(duration_us));
+        let end_us = self.now_us.saturating_add(duration_us);
+        self.get_current_mut().adversary.start_flood(flood, end_us);
     }
 
     /// Returns the shortest time from a preliminary to a full certificate, as the mean over the correct validators.
@@ -64,7 +65,9 @@ impl Simulation {
         }
         let added_us = self.measure_false_report_delay_us()?;
         if added_us > MAX_ADDED_DELAY_US {
-            self.checker.report(Property::Latency, format!("false reports add {added_us} us to a merge"));
+            self.get_current_mut()
+                .checker
+                .report(Property::Latency, format!("false reports add {added_us} us to a merge"));
         }
         self.run_for(0)
     }

@@ -26,12 +26,13 @@ impl Simulation {
 
     /// Runs for `duration_us`. The bound holds on a reliable network, with slots of at most 500 ms.
     pub fn require_short_gaps(&mut self, duration_us: u64) -> Result<(), Violation> {
-        let order = self.keys.compute_proposer_order().repeat(2);
+        let order = self.get_current().keys.compute_proposer_order().repeat(2);
         let runs = order.split(|proposer| !self.config.byzantine.contains(proposer));
         let excess_count = runs.map(<[_]>::len).max().unwrap_or(0).saturating_sub(MAX_RUN_LENGTH);
         let gap_us = self.measure_max_gap_us(duration_us)?;
         if gap_us > MAX_GAP_US + excess_count as u64 * FAULTY_VIEW_US {
-            self.checker
+            self.get_current_mut()
+                .checker
                 .report(Property::Gap, format!("no block became final for {} ms", gap_us / MILLISECOND));
         }
         self.run_for(0)

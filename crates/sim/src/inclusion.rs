@@ -13,7 +13,8 @@ impl Simulation {
     /// Runs for eight cycles of proposers. Byzantine proposers must not add the lifetime of a transaction to the turns
     /// that the permutation gives them in a row. That holds on a reliable network on which all validators run.
     pub fn require_fair_schedule(&mut self) -> Result<(), Violation> {
-        let (order, first_index) = (self.keys.compute_proposer_order().repeat(2), self.get_chain().len());
+        let (order, first_index) =
+            (self.get_current().keys.compute_proposer_order().repeat(2), self.get_chain().len());
         self.run_for(4 * order.len() as u64 * self.config.block_interval_ms * MILLISECOND)?;
         let count_longest_run = |proposers: &[ValidatorIndex]| {
             let runs = proposers.split(|proposer| !self.config.byzantine.contains(proposer));
@@ -23,7 +24,8 @@ impl Simulation {
             self.get_chain()[first_index..].iter().map(|block| block.header.get_proposer()).collect();
         let added_count = count_longest_run(&proposers).saturating_sub(count_longest_run(&order));
         if added_count * self.config.block_interval_ms >= MAX_SUBMISSION_EXPIRY_MS {
-            self.checker
+            self.get_current_mut()
+                .checker
                 .report(Property::Inclusion, format!("Byzantine proposers add {added_count} turns in a row"));
         }
         self.run_for(0)
@@ -56,7 +58,7 @@ impl Simulation {
             let detail = format!(
                 "transaction {id:?} of process {entry} missed over {MAX_MISSED_BLOCK_COUNT} blocks of correct proposers after slot {last_slot}"
             );
-            self.checker.report(Property::Inclusion, detail);
+            self.get_current_mut().checker.report(Property::Inclusion, detail);
         }
         self.run_for(0)
     }

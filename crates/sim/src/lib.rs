@@ -37,7 +37,10 @@ pub use property::{Property, Violation};
 pub use simulation::{Delivery, Host, Process, Simulation};
 pub use usage::{Counters, Usage};
 
-/// The validator's index, or for the second process of a twin a number above all indices.
+/// Identifies a node in all epochs: its index in the genesis, or for a joiner a number above those. Its index in a later
+/// epoch may be any other.
+pub type NodeId = tiercert_types::ValidatorIndex;
+/// The [`NodeId`], or for the second process of a twin a number above all of those.
 pub type ProcessId = usize;
 
 pub const MILLISECOND: u64 = 1000;

@@ -5,26 +5,36 @@ use std::{rc::Rc, sync::OnceLock, time::Duration};
 use bytes::Bytes;
 use rand::{Rng, RngExt};
 use tiercert_network::{Priority, testing::VirtualNetwork};
-use tiercert_protocol::Message;
-use tiercert_types::Statement;
+use tiercert_protocol::{Envelope, Message};
+use tiercert_types::{Epoch, Statement};
 
 use crate::{MILLISECOND, ProcessId, SECOND};
 
 /// A message in flight.
 pub(crate) struct Packet {
+    /// The [`Envelope`].
     pub bytes: Bytes,
+    pub epoch: usize,
     pub message: Message,
 }
 
 impl Packet {
-    pub fn new(message: Message) -> Rc<Self> {
-        Rc::new(Self { bytes: message.encode(), message })
+    pub fn new(epoch: usize, message: Message) -> Rc<Self> {
+        Rc::new(Self { bytes: Envelope::encode(Epoch(epoch as u64), &message.encode()), epoch, message })
+    }
+
+    /// Also returns whether the message has a hint. Panics unless a process has encoded `bytes`.
+    pub fn decode(bytes: Bytes) -> (Self, bool) {
+        let Envelope { epoch, payload } = Envelope::decode(&bytes).expect("a process sends only envelopes");
+        let (message, hint) = Message::decode_with_hint(&payload)
+            .expect("a process sends only messages that its peers can decode");
+        (Self { bytes, epoch: epoch.0 as usize, message }, hint.is_some())
     }
 
     /// The name of the variant of `message`.
     pub fn get_kind(&self) -> &'static str {
         static NAMES_BY_TAG: [OnceLock<String>; 256] = [const { OnceLock::new() }; _];
-        NAMES_BY_TAG[usize::from(self.bytes[0])].get_or_init(|| {
+        NAMES_BY_TAG[usize::from(self.bytes[Envelope::HEADER_BYTES])].get_or_init(|| {
             format!("{:?}", self.message).chars().take_while(char::is_ascii_alphanumeric).collect()
         })
     }
@@ -149,7 +159,7 @@ pub struct Uplink {
 
 impl Uplink {
     /// Returns the time at which the last byte of `packet` has left.
-    fn reserve(&mut self, Packet { bytes, message }: &Packet, now_us: u64) -> u64 {
+    fn reserve(&mut self, Packet { bytes, message, .. }: &Packet, now_us: u64) -> u64 {
         let Some(rate) = self.bytes_per_second else { return now_us };
         let transfer_us = bytes.len() as u64 * SECOND / rate;
         self.all_sent_at_us = self.all_sent_at_us.max(now_us) + transfer_us;
@@ -207,7 +217,8 @@ impl Network {
         (sender, recipient): (ProcessId, ProcessId),
         packet: &Packet,
     ) -> [Option<u64>; 2] {
-        let (Packet { bytes, message }, sent_at_us) = (packet, self.uplinks[sender].reserve(packet, now_us));
+        let (Packet { bytes, message, .. }, sent_at_us) =
+            (packet, self.uplinks[sender].reserve(packet, now_us));
         let Conditions { loss_probability, duplicate_probability, hold_probability, max_hold_us } =
             self.conditions;
         self.drop_rules.retain(|rule| rule.until_us > now_us);

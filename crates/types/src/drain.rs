@@ -26,4 +26,6 @@ pub enum DrainError {
     LowRate { block_count: u64, min_count: u64 },
     #[error("the drain was cancelled")]
     Cancelled,
+    #[error("the validator set changed during the trial")]
+    EpochEnded,
 }

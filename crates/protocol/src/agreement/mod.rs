@@ -14,17 +14,18 @@ use tiercert_consensus::{
     ValidBlock, Validation, VotePermit, Voter, find_parent,
 };
 use tiercert_types::{
-    Block, Certificate, DurableState, Hash, Height, Record, Slot, Statement, View, VoteLogState,
+    Block, Certificate, DurableState, Epoch, Hash, Height, Record, Slot, Statement, View, VoteLogState,
 };
 
 use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
-    chain::{Chain, NextEpoch},
+    chain::Chain,
     config::Config,
     data::{Arrival, Proposals},
-    interface::SyncId,
+    interface::{Start, SyncId},
     keys::Verifier,
     log::Log,
+    next_epoch::NextEpoch,
     overlay::{context::Context, outbox::Outbox},
     time::Timers,
 };
@@ -75,11 +76,18 @@ impl Agreement {
         config: Arc<Config>,
         verifier: Verifier,
         state: &DurableState,
+        start: Start,
         chain: &Chain,
         log: &mut Log,
     ) -> Self {
-        let (voter, actions) = Voter::restore(config.threshold, state, chain.get_tree());
-        let (pacemaker, view_state, sync_ids, permits, store_vote_height) = Default::default();
+        let (voter, actions) = match start {
+            Start::Restart => Voter::restore(config.threshold, state, chain.get_tree()),
+            Start::FirstProcess => Voter::enter_epoch(config.threshold, state, chain.get_tree()),
+        };
+        let (pacemaker, view_state, sync_ids, permits) = Default::default();
+        // Clients accept no saved certificate of this epoch below the last block of the previous one.
+        let store_vote_height =
+            if config.epoch == Epoch::ZERO { Height::ZERO } else { chain.get_full_height() - 1 };
         let mut agreement = Self {
             config,
             equivocation: Equivocation::new(verifier.clone()),

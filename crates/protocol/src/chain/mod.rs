@@ -5,7 +5,6 @@
 //! ```
 
 mod damage;
-mod next_epoch;
 mod retention;
 mod windows;
 
@@ -19,13 +18,12 @@ use tiercert_consensus::{
     BlockId, BlockTree, Missing, ProposalError, Verified, find_parent, get_pending_depth,
 };
 use tiercert_types::{
-    Bitmap, Block, BlockKind, Certificate, DurableState, FinalBlock, Hash, Header, Height, Record,
-    SavedCertificate, Statement, TransactionIndex, ValidatorIndex, View,
+    Bitmap, Block, BlockKind, Certificate, DurableState, EpochStart, FinalBlock, Hash, Header, Height,
+    Record, SavedCertificate, Statement, TransactionIndex, ValidatorIndex, View,
 };
 
 pub use self::{
     damage::Damage,
-    next_epoch::NextEpoch,
     retention::get_memory_size,
     windows::{VIEW_WINDOW, Windows},
 };
@@ -35,7 +33,8 @@ use crate::{
     keys::{LoggedCertificates, get_preliminary},
     log::Log,
     message::{FullProof, Message, Progress, VerifiedMessage},
-    schedule::{CONNECT_AHEAD_VIEWS, Parent, build_genesis_block},
+    next_epoch::NextEpoch,
+    schedule::{CONNECT_AHEAD_VIEWS, Parent, build_epoch_root},
     time::Timers,
 };
 
@@ -89,7 +88,10 @@ impl Chain {
         damage: Damage,
     ) -> Self {
         let LoggedCertificates { pending, tip, saved } = state.into();
-        let root = state.tip.as_ref().map_or_else(|| build_genesis_block(&config), |tip| tip.block.clone());
+        let root = match state.tip.as_ref().map(|tip| &tip.block) {
+            Some(block) if block.header.get_epoch() == config.epoch => block.clone(),
+            last_block => build_epoch_root(last_block.map(Arc::as_ref), &config),
+        };
         let mut chain = Self {
             tree: BlockTree::restore(root.clone(), state.blocks.values().cloned(), pending),
             latest: Parent::new(&root, &config),
@@ -113,6 +115,37 @@ impl Chain {
         };
         chain.refresh();
         chain
+    }
+
+    /// Takes over from the chain of the `previous` epoch, whose tip is this one's root.
+    pub fn continue_from(&mut self, previous: Self) {
+        (self.damage, self.unsynced_saved) = (previous.damage, previous.unsynced_saved);
+        self.delivered_saved_height = previous.delivered_saved_height;
+        self.revision += previous.revision;
+    }
+
+    /// Whether `block` is the result of [`build_epoch_root`].
+    pub fn is_epoch_root(&self, block: &Block) -> bool {
+        block.header.height == 0 || block.header.get_epoch() != self.config.epoch
+    }
+
+    /// The last full block, if it is of this epoch.
+    pub fn get_tip(&self) -> Option<FinalBlock> {
+        self.tip.as_ref().map(|(block, proof)| build_final_block(block.clone(), proof))
+    }
+
+    /// The `next_epoch_hash` of the tip, if that is the last block of the epoch.
+    pub fn get_final_next_epoch_hash(&self) -> Option<Hash> {
+        self.tip.as_ref()?.0.commitments.get_next_epoch_hash()
+    }
+
+    /// Returns the start of the next epoch, if the tip commits to the ready change.
+    pub fn find_next_start(&self) -> Option<EpochStart> {
+        let next = self
+            .next_epoch
+            .as_ref()
+            .filter(|next| self.get_final_next_epoch_hash() == Some(next.get_hash()))?;
+        Some(EpochStart::new(next.get_info().clone(), &self.get_tip()?))
     }
 
     fn refresh(&mut self) {
@@ -213,7 +246,7 @@ impl Chain {
     pub fn get_highest_saved(&self) -> Height {
         match self.saved.as_ref().map(|saved| saved.statement) {
             Some(Statement::Store { height }) => height,
-            _ => Height::ZERO,
+            _ => self.delivered_saved_height,
         }
     }
 
@@ -381,6 +414,10 @@ impl Chain {
     pub fn needs_own_commit(&self, id: BlockId) -> bool {
         self.needs_shares(id)
             && (self.get_final_hash(id.height).is_some() || self.get_windows().is_near_top_height(id.height))
+    }
+
+    pub fn share_transaction_index(&self) -> Arc<RwLock<TransactionIndex>> {
+        self.transaction_index.clone()
     }
 
     pub fn read_transaction_index(&self) -> RwLockReadGuard<'_, TransactionIndex> {

@@ -69,6 +69,26 @@ impl Transactions {
         }
     }
 
+    /// The transactions of this validator's clients, in order of arrival.
+    pub fn list_accepted(&self) -> Vec<(Transaction, ClientId)> {
+        let accepted = self.pool.iter().filter(|(_, entry)| entry.sender == self.config.index);
+        accepted.map(|(_, entry)| (entry.transaction.clone(), ClientId(entry.flow))).collect()
+    }
+
+    /// Sends again what this validator accepted in the `previous` epoch. The other entry validators do the same.
+    pub fn continue_from(&mut self, previous: &Self, context: &Context) {
+        let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
+        for (transaction, client) in previous.list_accepted() {
+            let entry =
+                Entry::new(transaction.compute_id(), transaction, (self.config.index, client.0), clock_us);
+            self.accept_entry(entry, context);
+        }
+    }
+
+    fn accept_entry(&mut self, entry: Entry, context: &Context) {
+        self.forwarding.add(self.pool.insert(entry), context);
+    }
+
     pub fn get_count(&self) -> usize {
         self.pool.get_length()
     }
@@ -152,7 +172,7 @@ impl Transactions {
         }
         let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
         let entry = Entry { room, ..Entry::new(id, transaction, (config.index, client.0), clock_us) };
-        self.forwarding.add(self.pool.insert(entry), context);
+        self.accept_entry(entry, context);
         Ok(())
     }
 

@@ -63,6 +63,16 @@ enum NonceRoute {
 }
 
 impl Freshness {
+    /// Drops the nonces of peers, whose indices end with their epoch.
+    pub fn enter_epoch(self) -> Self {
+        Self { gatherer: ShardGatherer::default(), roots: NonceSet::default(), view: View::ZERO, ..self }
+    }
+
+    /// Whether a final block covers a nonce of this process, which therefore started before that block was built.
+    pub fn is_own_nonce_final(&self) -> bool {
+        self.receipts.is_own_nonce_final
+    }
+
     pub fn handle_nonce(&mut self, sender: ValidatorIndex, nonce: Hash, hop: Hop, context: &Context) {
         match hop {
             Hop::Shard | Hop::Region => self.gatherer.handle_request(sender, nonce, context),

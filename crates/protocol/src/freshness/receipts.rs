@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::{Block, Hash, Height, ValidatorIndex, View};
+use tiercert_types::{Block, BlockKind, Hash, Height, ValidatorIndex, View};
 
 use crate::{chain::Chain, overlay::context::Context};
 
@@ -33,11 +33,14 @@ pub struct Receipts {
     /// The prepared child of the last final block, and the revision of the chain in which it was found.
     child: Option<BlockAge>,
     revision: u64,
+    /// Unlike `built_after_us`, no survey sets this.
+    pub is_own_nonce_final: bool,
 }
 
 impl Receipts {
     /// Notes that `root` was computed after `issued_at_us`.
     pub fn insert(&mut self, sender: ValidatorIndex, root: Hash, issued_at_us: u64, context: &Context) {
+        self.is_own_nonce_final |= self.final_blocks.iter().any(|block| block.nonce_root == root);
         let mut inherited_us = None;
         for block in self.final_blocks.iter_mut().chain(&mut self.child) {
             inherited_us = inherited_us.or((block.nonce_root == root).then_some(issued_at_us));
@@ -71,7 +74,10 @@ impl Receipts {
     }
 
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
-        self.final_blocks.extend(self.find_age(block, context));
+        let age = self.find_age(block, context);
+        self.is_own_nonce_final = self.is_own_nonce_final
+            || age.is_some_and(|age| self.roots.values().flatten().any(|(root, _)| *root == age.nonce_root));
+        self.final_blocks.extend(age);
         self.child = None;
         while self.final_blocks.len() > MAX_BLOCK_COUNT
             || (self.final_blocks.len() > 1
@@ -88,7 +94,10 @@ impl Receipts {
             let tree = chain.get_tree();
             let mut branch = tree.iter_branch(tree.get_latest_block().hash).take(MAX_CHILD_DEPTH);
             let child = branch.find(|block| block.header.parent_hash == tree.get_root().hash);
-            self.child = child.and_then(|child| self.find_age(child, context));
+            // A quorum for a closing block does not exclude final blocks of the next epoch.
+            self.child = child
+                .filter(|child| child.commitments.kind != BlockKind::Closing)
+                .and_then(|child| self.find_age(child, context));
         }
     }
 

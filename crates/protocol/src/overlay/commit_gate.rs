@@ -60,7 +60,7 @@ fn get_directly_named_hash(message: &Message) -> Option<Hash> {
         | Message::Votes(Certificate { statement, .. })
         | Message::Certificate(Certificate { statement, .. }) => match *statement {
             Statement::Prepare { block_hash, .. } | Statement::Commit { block_hash, .. } => Some(block_hash),
-            Statement::Skip { .. } | Statement::Store { .. } => None,
+            Statement::Skip { .. } | Statement::Store { .. } | Statement::Close { .. } => None,
         },
         Message::BlockEcho { block_hash, .. } => Some(*block_hash),
         _ => None,

@@ -158,7 +158,10 @@ impl Outbox {
     /// Has the driver send stored blocks.
     pub fn send_stored_blocks(&mut self, recipient: ValidatorIndex, from_height: Height, block_count: u32) {
         if !self.is_silent {
-            self.push_output(Output::SendFinalBlocks { recipient, from_height, block_count }, Paths::Direct);
+            self.push_output(
+                Output::SendFinalBlocks { recipient, epoch: self.config.epoch, from_height, block_count },
+                Paths::Direct,
+            );
         }
     }
 

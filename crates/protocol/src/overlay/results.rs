@@ -23,7 +23,7 @@ const MAX_EXPECTATION_COUNT: usize = 1024;
 #[derive(Default)]
 pub struct Results {
     /// The highest number that each kind of goal has reached.
-    reached: [u64; 4],
+    reached: [u64; 5],
     /// The highest number to which each peer has contributed through this validator.
     subscriptions: BTreeMap<(GoalKind, ValidatorIndex), u64>,
     /// The recipients that owe a certificate, with a deadline once that has arrived.

@@ -125,7 +125,7 @@ pub fn serve_blocks(
     });
     let mut sent_bytes = 0;
     for block in branch.take(1 + ancestor_count.min(MAX_ANSWER_BLOCKS) as usize) {
-        if sent_bytes < MAX_ANSWER_BYTES && block.header.height > 0 {
+        if sent_bytes < MAX_ANSWER_BYTES && !chain.is_epoch_root(block) {
             sent_bytes += block.body.len();
             outbox.send([recipient], Message::Block(block.clone()));
         }

@@ -121,7 +121,10 @@ impl Adversary {
 
     /// Returns a new valid child of `parent` with `header`, and its data stripes.
     fn build_stripes(&mut self, header: &Header, parent: &Block) -> (Block, Vec<Message>) {
-        let parent = self.schedule.decode_metadata(&parent.metadata).expect("a prepared block is valid");
+        let parent = match parent.header.epoch == header.epoch {
+            true => self.schedule.decode_metadata(&parent.metadata).expect("a prepared block is valid"),
+            false => tiercert_consensus::Metadata::for_genesis(self.keys.schemes.len()),
+        };
         let mut report = parent.get_active();
         self.steer_report(&mut report, header.get_view());
         let metadata = self.schedule.build_metadata(&parent, header, report).encode(&Default::default());

@@ -164,6 +164,10 @@ impl Adversary {
         }
     }
 
+    pub fn get_tactics(&self) -> Tactics {
+        self.tactics
+    }
+
     pub fn set_tactics(&mut self, tactics: Tactics) {
         self.tactics = if self.byzantine.is_empty() { Tactics::default() } else { tactics };
         (self.attack_at_us, self.next_claim) = (if self.byzantine.is_empty() { u64::MAX } else { 0 }, None);

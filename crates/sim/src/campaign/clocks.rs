@@ -64,7 +64,7 @@ impl Campaign {
             if refusing == [victim] && error_ms == Some(0) {
                 let detail =
                     format!("process {victim} refuses with a clock {lead_us} us ahead, and reports no error");
-                self.simulation.checker.report(Property::Clock, detail);
+                self.simulation.get_current_mut().checker.report(Property::Clock, detail);
             }
         }
         self.simulation.processes[victim].clock_offset_us = 0;

@@ -272,7 +272,7 @@ impl Campaign {
         let victim = self.draw_correct_process();
         let mut unreliable = self.slow_clocks.clone();
         unreliable.extend(&self.simulation.config.byzantine);
-        unreliable.remove(&self.simulation.processes[victim].index);
+        unreliable.remove(&self.simulation.processes[victim].node);
         // The promise assumes that at most f peers are Byzantine or have a slow clock.
         if unreliable.len() > self.fault_bound {
             return Ok(());

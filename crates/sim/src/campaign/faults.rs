@@ -249,7 +249,7 @@ impl Campaign {
                     if process < self.fault_bound { 5 * 3600 * SECOND } else { SECOND } as i64;
                 let offset_us = rng.random_range(-max_offset_us..=max_offset_us);
                 simulation.processes[process].clock_offset_us = offset_us;
-                self.slow_clocks.extend((offset_us < 0).then_some(simulation.processes[process].index));
+                self.slow_clocks.extend((offset_us < 0).then_some(simulation.processes[process].node));
                 self.defer(duration_us, move |simulation| simulation.processes[process].clock_offset_us = 0);
             }
         }

@@ -64,14 +64,14 @@ impl Campaign {
         }
         if refused_count * 100 > MAX_REFUSED_PERCENT * accepted_ids.len() {
             let detail = format!("{refused_count} transactions of a load that fits are refused");
-            simulation.checker.report(Property::Inclusion, detail);
+            simulation.get_current_mut().checker.report(Property::Inclusion, detail);
         }
         let max_count = MAX_TRANSACTIONS_PER_MS * simulation.config.block_interval_ms as usize;
         let counts = simulation.get_chain().iter().map(|block| block.transaction_ids.len());
         if let Some(count) = counts.max().filter(|&count| count > max_count) {
             let detail =
                 format!("one block adds {count} entries to every transaction index, above {max_count}");
-            simulation.checker.report(Property::Memory, detail);
+            simulation.get_current_mut().checker.report(Property::Memory, detail);
         }
         simulation.wait_until(
             "every accepted transaction is final",

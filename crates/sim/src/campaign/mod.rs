@@ -100,6 +100,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     byzantine.truncate(pick(rng, &[some, fault_bound, fault_bound, 0]));
     let max_block_bytes = pick(rng, &[2048, 65_536]);
     Config {
+        joiner_count: 0,
         seed,
         // The minimum of two draws makes the regions uneven.
         regions: (0..validator_count)

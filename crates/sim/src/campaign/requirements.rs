@@ -287,7 +287,7 @@ impl Campaign {
             if accepting.is_some()
                 || simulation.get_chain().last().is_some_and(|block| block.header.slot > last_slot)
             {
-                simulation.checker.report(
+                simulation.get_current_mut().checker.report(
                     Property::P5,
                     format!("process {accepting:?} serves, or the chain grows, without a quorum"),
                 );

@@ -36,6 +36,11 @@ fn get_block_bytes(block: &Block) -> usize {
 }
 
 impl MemoryBudget {
+    pub fn continue_from(&mut self, previous: &Self) {
+        self.max_block_bytes = self.max_block_bytes.max(previous.max_block_bytes);
+        self.chain_bytes = previous.chain_bytes;
+    }
+
     /// Records a quorum of prepare votes on `block`, or of skip votes.
     pub fn record_quorum(&mut self, view: View, block: Option<&Block>, validator_count: usize) {
         let bytes = BYTES_PER_VIEW

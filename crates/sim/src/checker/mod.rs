@@ -2,6 +2,7 @@
 //!
 //! This file checks the certificates that clients see. `votes.rs` checks what peers see.
 
+mod handover;
 mod memory;
 mod proposals;
 mod readiness;
@@ -20,8 +21,8 @@ use std::{
 use tiercert_crypto::Claim;
 use tiercert_protocol::Proposal;
 use tiercert_types::{
-    Aggregate, Bitmap, Block, DurableState, FinalBlock, FullCertificate, Hash, Height, Level, Record,
-    SavedCertificate, Signature, Statement, ValidatorIndex, View, VoteKind,
+    Aggregate, Bitmap, Block, DurableState, EpochStart, FinalBlock, FullCertificate, Hash, Height, Level,
+    Record, SavedCertificate, Signature, Statement, ValidatorIndex, View, VoteKind,
 };
 
 pub use self::readiness::ReadyState;
@@ -36,6 +37,7 @@ fn get_tip_view(log: &DurableState) -> View {
     log.tip.as_ref().map_or(View::ZERO, |tip| tip.block.header.get_view())
 }
 
+/// Judges one epoch.
 pub struct Checker {
     /// The first one.
     pub violation: Option<Violation>,
@@ -54,6 +56,7 @@ pub struct Checker {
     /// The statements whose votes or shares have just reached a quorum. The adversary drains it.
     pub new_quorums: Vec<(Statement, Level)>,
     keys: Rc<Keys>,
+    boundaries: handover::Boundaries,
     fault_bound: usize,
     threshold: usize,
     checks_rules: bool,
@@ -101,6 +104,7 @@ impl Checker {
             share_owners: BTreeMap::new(),
             new_quorums: Vec::new(),
             keys,
+            boundaries: Default::default(),
             fault_bound,
             threshold: validator_count - fault_bound,
             checks_rules: config.checks_rules,
@@ -143,6 +147,7 @@ impl Checker {
 
     /// Returns the entry of `block` in `blocks`, which shares no memory with a validator.
     pub fn copy_block(&mut self, block: &Block) -> Arc<Block> {
+        self.boundaries.record_block(block, self.now_us);
         let copy = || {
             let bytes = borsh::to_vec(block).expect("encoding into a vector cannot fail");
             borsh::from_slice(&bytes).expect("a block matches its header")
@@ -156,6 +161,7 @@ impl Checker {
             Record::Final(stored) => {
                 Record::Final(FinalBlock { block: self.copy_block(&stored.block), ..stored.clone() })
             }
+            Record::EpochStart(start) => Record::EpochStart(Arc::new(EpochStart::clone(start))),
             _ => record.clone(),
         }
     }
@@ -208,6 +214,7 @@ impl Checker {
     }
 
     fn extend_chain(&mut self, block: &Arc<Block>) {
+        self.check_epoch(block);
         let genesis = self.keys.genesis.clone();
         let parent =
             self.chain.last().map_or((genesis.chain_id, 0), |parent| (parent.hash, parent.header.slot));

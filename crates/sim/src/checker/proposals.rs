@@ -65,10 +65,14 @@ impl Checker {
         if self.byzantine.contains(voter) || voter == block.header.get_proposer() {
             return;
         }
-        let parent = self.blocks.get(&block.header.parent_hash).map_or_else(
-            || Metadata::for_genesis(self.keys.schemes.len()),
-            |parent| Metadata::decode(&parent.metadata),
-        );
+        let parent = self
+            .blocks
+            .get(&block.header.parent_hash)
+            .filter(|parent| parent.header.epoch == block.header.epoch)
+            .map_or_else(
+                || Metadata::for_genesis(self.keys.schemes.len()),
+                |parent| Metadata::decode(&parent.metadata),
+            );
         let child = Metadata::decode(&block.metadata);
         let mut unproven = child.report;
         let proven =

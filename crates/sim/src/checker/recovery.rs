@@ -18,6 +18,13 @@ pub(super) struct Restoration {
     floor: Option<View>,
 }
 
+impl Restoration {
+    /// A floor belongs to one epoch.
+    pub fn enter_epoch(&self) -> Self {
+        Self { floor: None, ..*self }
+    }
+}
+
 /// One start of a validator.
 #[derive(Default)]
 pub(super) struct Start {
@@ -130,8 +137,14 @@ impl Checker {
         self.restorations.contains_key(&index)
     }
 
-    pub fn record_start(&mut self, index: ValidatorIndex, log: &DurableState) {
-        self.survey_log.record_start(index, log, self.now_us);
+    /// Sees the start of an instance, whose process has run since `process_start_us`.
+    pub fn record_start(&mut self, index: ValidatorIndex, log: &DurableState, process_start_us: u64) {
+        self.survey_log.record_start(
+            index,
+            log,
+            self.now_us,
+            process_start_us >= self.boundaries.previous_end_us,
+        );
         let last_vote = self.decisions.range((index, View::ZERO)..=(index, View::MAX)).next_back();
         let last_voted_view = last_vote.map_or(View::ZERO, |((_, view), _)| *view);
         self.starts.insert(index, Start { last_voted_view, log: log.clone(), ..Start::default() });

@@ -24,11 +24,21 @@ pub(super) struct SurveyLog {
     starts: BTreeMap<ValidatorIndex, (u64, bool)>,
     /// The validators whose log has been neither lost nor a copy since their latest start.
     resumable: BTreeSet<ValidatorIndex>,
+    /// The validators whose process is older than this epoch, and so needs no answers.
+    first_processes: BTreeSet<ValidatorIndex>,
 }
 
 impl SurveyLog {
-    pub fn record_start(&mut self, index: ValidatorIndex, log: &DurableState, now_us: u64) {
+    pub fn record_start(
+        &mut self,
+        index: ValidatorIndex,
+        log: &DurableState,
+        now_us: u64,
+        needs_answers: bool,
+    ) {
         self.starts.insert(index, (now_us, false));
+        self.first_processes.remove(&index);
+        self.first_processes.extend((!needs_answers).then_some(index));
         self.resumable.remove(&index);
         self.resumable.extend((!log.is_lost && !log.is_copy).then_some(index));
     }
@@ -87,7 +97,10 @@ impl Checker {
         let is_floor = matches!(record, Record::Floor(_));
         let is_vote =
             matches!(record, Record::Vote(Vote { kind: VoteKind::Prepare(_) | VoteKind::Skip, .. }));
-        if self.byzantine.contains(index) || !(is_floor || (is_vote && !std::mem::replace(has_voted, true))) {
+        if self.byzantine.contains(index)
+            || self.survey_log.first_processes.contains(&index)
+            || !(is_floor || (is_vote && !std::mem::replace(has_voted, true)))
+        {
             return;
         }
         let count_peers = |signers: &Bitmap| signers.count() - usize::from(signers.contains(index));

@@ -3,7 +3,8 @@
 
 use tiercert_protocol::{Message, ShareRoute};
 use tiercert_types::{
-    Aggregate, Bitmap, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote, VoteKind,
+    Aggregate, Bitmap, FinalBlock, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote,
+    VoteKind,
 };
 
 use super::{Checker, Property, get_tip_view};
@@ -63,13 +64,14 @@ impl Checker {
                     );
                 }
             }
-            Record::Final(stored) => {
-                let height = stored.block.header.get_height();
-                self.check_preliminary(&stored.block, &stored.preliminary);
-                self.check_full(height, &stored.full);
-            }
+            Record::Final(stored) => self.check_stored_block(stored),
             _ => {}
         }
+    }
+
+    pub fn check_stored_block(&mut self, stored: &FinalBlock) {
+        self.check_preliminary(&stored.block, &stored.preliminary);
+        self.check_full(stored.block.header.get_height(), &stored.full);
     }
 
     pub(super) fn check_verified(
@@ -229,6 +231,7 @@ impl Checker {
 
     /// P1, extended to ancestors, for which every correct validator must cast a commit vote.
     pub(super) fn mark_final(&mut self, height: Height, mut hash: Hash) {
+        self.check_final_height(height, &hash);
         for height in Height(1).iter_through(height).rev() {
             match self.final_hashes.insert(height, hash) {
                 Some(other) if other != hash => {

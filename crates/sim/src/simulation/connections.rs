@@ -30,7 +30,7 @@ impl Simulation {
     /// Whether `process` is running and keeps its connection to `peer` open.
     pub(crate) fn has_persistent_peer(&self, process: ProcessId, peer: ProcessId) -> bool {
         let instance = self.processes[process].instance.as_ref();
-        instance.is_some_and(|instance| instance.peers.contains(&self.processes[peer].index))
+        instance.is_some_and(|instance| instance.peers.contains(&self.processes[peer].node))
     }
 
     /// Starts a handshake, unless `peer` is down or the connection exists. Returns whether it did.
@@ -100,7 +100,7 @@ impl Simulation {
     }
 
     fn transmit_packet(&mut self, process: ProcessId, peer: ProcessId, packet: &Rc<Packet>) {
-        let (sender, delay_ms) = (self.processes[process].index, self.processes[process].faults.delay_ms);
+        let (sender, delay_ms) = (self.processes[process].node, self.processes[process].faults.delay_ms);
         let hosts = self.find_limited_hosts([process, peer], packet);
         let sent_at_us =
             hosts.map_or(self.now_us, |[host, _]| self.hosts[host].reserve_link(self.now_us, packet, false));

@@ -1,6 +1,7 @@
 //! The event queue, and the driver that passes its events to the validators.
 
 mod connections;
+mod epochs;
 mod hosts;
 mod outputs;
 mod packets;
@@ -18,16 +19,23 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{Input, Job, Message, Output, SyncId, Time, Validator};
-use tiercert_types::{Genesis, Height, Level, State, TransactionIndex, ValidatorIndex, development::Faults};
+use tiercert_protocol::{Envelope, Input, Job, Message, Output, Supervisor, SyncId, Time, Validator};
+use tiercert_types::{
+    FinalBlock, Genesis, Height, IdHasher, Level, PeerId, State, TransactionIndex, ValidatorIndex,
+    development::Faults,
+};
 
+pub(crate) use self::epochs::NodeEpochs;
 pub use self::hosts::Host;
-use self::{connections::Connection, hosts::Thread};
+use self::{
+    connections::Connection,
+    epochs::{EpochRegistry, EpochState},
+    hosts::Thread,
+};
 use crate::{
-    Config, Counters, HeapUsage, MILLISECOND, ProcessId, Property, Usage, Violation,
-    adversary::Adversary,
-    checker::{Checker, ReadyState},
-    config::{GENESIS_TIME_MS, Keys},
+    Config, Counters, HeapUsage, MILLISECOND, NodeId, ProcessId, Property, Usage, Violation,
+    checker::ReadyState,
+    config::{GENESIS_TIME_MS, Keys, derive_mock_peer_id},
     costs,
     disk::Disk,
     network::{Network, Packet},
@@ -45,10 +53,10 @@ pub struct Delivery {
 const MAX_STEPS_PER_INSTANT: usize = 100_000;
 
 pub(crate) enum Event {
-    Message { sender: ValidatorIndex, packet: Rc<Packet> },
+    Message { sender: NodeId, packet: Rc<Packet> },
     Synced { sync_id: SyncId, record_count: usize },
-    JobFinished(Job),
-    Input(Input),
+    JobFinished(Job, Arc<dyn Scheme>),
+    Input(Input<PeerId>),
     Handshake { peer: ProcessId, instance_ids: [u64; 2], is_server: bool },
     Wake,
 }
@@ -56,15 +64,18 @@ pub(crate) enum Event {
 enum Scheduled {
     Process { process: ProcessId, instance_id: u64, event: Event },
     Host { host: usize, preempted: Option<Thread> },
-    InboundLink { host: usize, sender: ValidatorIndex, recipient: ProcessId, packet: Rc<Packet> },
+    InboundLink { host: usize, sender: NodeId, recipient: ProcessId, packet: Rc<Packet> },
+    Join { process: ProcessId },
 }
 
 /// What a crash discards.
 pub(crate) struct Instance {
-    pub validator: Validator,
-    pub injector: FaultInjector,
-    /// Adds its work to `Simulation::meter`.
-    pub scheme: Arc<dyn Scheme>,
+    pub supervisor: Supervisor,
+    pub epoch: usize,
+    /// Whether the change that ends `epoch` was announced to it.
+    pub knows_change: bool,
+    /// `None` unless it is a member of `epoch`.
+    pub injector: Option<FaultInjector>,
     pub transaction_index: Arc<RwLock<TransactionIndex>>,
     pub heap: HeapUsage,
     /// The highest time that its wall clock has shown. A slot that has come stays so if the clock is set back.
@@ -86,7 +97,7 @@ pub(crate) struct Instance {
     /// The events that await the end of a pause.
     pub paused_events: Option<Vec<Event>>,
     /// The peers to which it keeps connections open.
-    pub peers: Vec<ValidatorIndex>,
+    pub peers: Vec<NodeId>,
     pub unreachable: BTreeSet<ProcessId>,
     /// The last delivered height of each level.
     pub heights: [Height; 3],
@@ -94,22 +105,23 @@ pub(crate) struct Instance {
 
 impl Instance {
     /// Every call that may allocate or free the validator's memory passes through here.
-    pub fn call<T>(&mut self, action: impl FnOnce(&mut Validator) -> T) -> T {
-        self.heap.measure(|| action(&mut self.validator))
+    pub fn call<T>(&mut self, action: impl FnOnce(&mut Supervisor) -> T) -> T {
+        self.heap.measure(|| action(&mut self.supervisor))
     }
 
-    fn run_job(&mut self, job: Job) -> Input {
-        Input::JobFinished(self.heap.measure(|| job.run(&*self.scheme)))
+    fn run_job(&mut self, job: Job, scheme: &dyn Scheme) -> Input<PeerId> {
+        Input::JobFinished(self.heap.measure(|| job.run(scheme)))
     }
 
-    fn take_output(&mut self) -> Option<Output> {
-        self.heap.measure(|| self.injector.take_output(&mut self.validator))
+    fn take_output(&mut self) -> Option<Output<PeerId>> {
+        let take_instance_output = |validator: &mut Validator| self.injector.as_mut()?.take_output(validator);
+        self.heap.measure(|| self.supervisor.take_output(take_instance_output))
     }
 }
 
 /// One validator process and its disk. The public fields may be changed at any time.
 pub struct Process {
-    pub index: ValidatorIndex,
+    pub node: NodeId,
     pub clock_offset_us: i64,
 
     /// Without hosts, a sync takes between half of this and all of it.
@@ -137,11 +149,16 @@ pub struct Simulation {
     /// Receives the time, the sender, the recipients and the content of every message of a process.
     #[expect(clippy::type_complexity)]
     pub observer: Option<Box<dyn FnMut(u64, ProcessId, &[ValidatorIndex], &Message)>>,
-    /// What each start reads. Only its parameters may differ from those in `keys`.
+    /// What each start reads. Only its parameters may differ from those in the keys of epoch 0.
     pub(crate) genesis: Arc<Genesis>,
-    pub(crate) keys: Rc<Keys>,
-    pub(crate) checker: Checker,
-    pub(crate) adversary: Adversary,
+    /// The entered epochs, and then that of a change in progress.
+    pub(crate) epochs: Vec<EpochState>,
+    pub(crate) registry: Arc<RwLock<EpochRegistry>>,
+    /// By node.
+    pub(crate) peer_ids: Vec<PeerId>,
+    nodes_by_peer_id: HashMap<PeerId, NodeId, IdHasher>,
+    /// The first stored copy of each block.
+    stored_blocks: Vec<FinalBlock>,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now_us: u64,
     pub(crate) sequence_number: u64,
@@ -159,18 +176,30 @@ pub struct Simulation {
 impl Simulation {
     /// Sets up and starts every validator, at the genesis time.
     pub fn new(config: Config) -> Self {
-        let keys = Rc::new(Keys::new(&config));
+        let members = Vec::from_iter(NodeId::iter_all(config.regions.len() - config.joiner_count));
+        let genesis_config = config.select_members(&members);
+        let keys = Keys::new(&genesis_config);
+        let joiners = NodeId::iter_all(config.regions.len()).skip(members.len());
+        let peer_ids = Vec::from_iter(
+            keys.info
+                .members
+                .iter()
+                .map(|member| member.get_peer_id())
+                .chain(joiners.map(derive_mock_peer_id)),
+        );
+        let create_disk =
+            |node: NodeId| if node.as_usize() < members.len() { Disk::default() } else { Disk::new_empty() };
         let indices = ValidatorIndex::iter_all(config.regions.len()).chain(config.twins.iter().copied());
-        let build_process = |index| Process {
-            index,
+        let build_process = |node| Process {
+            node,
             clock_offset_us: 0,
 
             max_sync_us: 4 * MILLISECOND,
             serial_sync_us: None,
             max_job_us: 4 * MILLISECOND,
             faults: Faults::default(),
-            disk: Disk::default(),
-            backup: Disk::default(),
+            disk: create_disk(node),
+            backup: create_disk(node),
             instance: None,
         };
         let regions: Vec<_> = indices.clone().map(|index| config.regions[index]).collect();
@@ -190,10 +219,15 @@ impl Simulation {
             deliveries: Vec::new(),
             hint_count: 0,
             observer: None,
-            checker: Checker::new(&config, keys.clone()),
-            adversary: Adversary::new(&config, keys.clone(), rng.random()),
             genesis: keys.genesis.clone(),
-            keys,
+            registry: Arc::new(RwLock::new(EpochRegistry {
+                schemes: vec![keys.schemes.clone()],
+                starts: Vec::new(),
+            })),
+            epochs: vec![EpochState::new(&genesis_config, keys, members, rng.random())],
+            nodes_by_peer_id: peer_ids.iter().copied().zip(NodeId::iter_all(peer_ids.len())).collect(),
+            peer_ids,
+            stored_blocks: Vec::new(),
             rng,
             now_us: 0,
             sequence_number: 0,
@@ -216,7 +250,7 @@ impl Simulation {
 
     /// Returns the work since the last call, or since the start.
     pub fn take_usage(&mut self) -> Usage {
-        let block_count = self.checker.chain.len() - self.counted_block_count;
+        let block_count = self.get_chain().len() - self.counted_block_count;
         self.counted_block_count += block_count;
         let usage = std::mem::replace(&mut self.usage, Usage::new(self.processes.len()));
         Usage { block_count: block_count as u64, ..usage }
@@ -224,15 +258,23 @@ impl Simulation {
 
     pub fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
         let end_us = self.now_us + duration_us;
-        while self.checker.violation.is_none() {
+        loop {
+            if let Some(violation) = self.epochs.iter().find_map(|epoch| epoch.checker.violation.clone()) {
+                return Err(violation);
+            }
             let event_us = self.queue.first_key_value().map_or(u64::MAX, |((time_us, _), _)| *time_us);
-            let attack_us = self.adversary.attack_at_us.max(self.now_us);
+            let attack_us = self
+                .epochs
+                .iter()
+                .map(|epoch| epoch.adversary.attack_at_us)
+                .fold(u64::MAX, u64::min)
+                .max(self.now_us);
             let next_us = event_us.min(attack_us).min(end_us);
             if self.run_packet_network(next_us) {
                 continue;
             }
             self.now_us = next_us;
-            self.checker.now_us = self.now_us;
+            self.epochs.iter_mut().for_each(|epoch| epoch.checker.now_us = next_us);
             if event_us <= self.now_us {
                 match *self.queue.pop_first().expect("event_us is finite").1 {
                     Scheduled::Process { process, instance_id, event } => {
@@ -240,6 +282,7 @@ impl Simulation {
                             self.dispatch(process, event);
                         }
                     }
+                    Scheduled::Join { process } => self.try_join(process),
                     Scheduled::Host { host, preempted } => self.run_host(host, preempted),
                     Scheduled::InboundLink { host, sender, recipient, packet } => {
                         let end_us = self.hosts[host].reserve_link(self.now_us, &packet, true);
@@ -247,13 +290,17 @@ impl Simulation {
                     }
                 }
             } else if attack_us <= self.now_us {
-                self.adversary.attack(&self.checker);
-                self.inject_messages();
+                for epoch in 0..self.epochs.len() {
+                    let EpochState { adversary, checker, .. } = &mut self.epochs[epoch];
+                    if adversary.attack_at_us <= next_us {
+                        adversary.attack(checker);
+                        self.inject_messages(epoch);
+                    }
+                }
             } else {
                 return Ok(());
             }
         }
-        Err(self.checker.violation.clone().expect("the loop ends on a violation"))
     }
 
     /// Queues `event` for the running instance of `process`, if there is one.
@@ -286,7 +333,8 @@ impl Simulation {
         self.usage.total += work;
         self.usage.by_process[process] += work;
         if work.failed_checks + work.invented_checks > 0 && self.is_correct(process) {
-            self.checker.check_wasted_checks(process, work);
+            let epoch = self.get_process_epoch(process);
+            self.epochs[epoch].checker.check_wasted_checks(process, work);
         }
     }
 
@@ -332,7 +380,7 @@ impl Simulation {
 
     fn handle_event(&mut self, process: ProcessId, event: Event) {
         let clocks = self.get_clocks(process);
-        let Process { index, disk, instance: Some(instance), .. } = &mut self.processes[process] else {
+        let Process { node, disk, instance: Some(instance), .. } = &mut self.processes[process] else {
             return;
         };
         match event {
@@ -340,34 +388,44 @@ impl Simulation {
             Event::Handshake { peer, instance_ids, is_server } => {
                 self.handle_handshake((process, peer), instance_ids, is_server)
             }
-            Event::Input(input) => instance.call(|validator| validator.handle(input, clocks)),
+            Event::Input(input) => instance.call(|supervisor| supervisor.handle(input, clocks)),
             Event::Message { sender, packet } => {
-                if self.checker.is_restoring(*index) && !instance.validator.is_voting() {
-                    self.checker.record_arrival((sender, *index), &packet.message);
+                let (epoch, is_current) = (&mut self.epochs[packet.epoch], packet.epoch == instance.epoch);
+                if is_current
+                    && let Some(indices) = epoch.find_index(sender).zip(epoch.find_index(*node))
+                    && epoch.checker.is_restoring(indices.1)
+                    && !instance.supervisor.get_validator().is_some_and(Validator::is_voting)
+                {
+                    epoch.checker.record_arrival(indices, &packet.message);
                 }
                 instance.heap.measure(|| {
-                    instance.injector.observe_message(&packet.bytes);
-                    instance.validator.handle(
-                        Input::Message { sender, bytes: Bytes::copy_from_slice(&packet.bytes) },
-                        clocks,
-                    )
+                    if let Some(injector) = instance.injector.as_mut().filter(|_| is_current) {
+                        injector.observe_message(&packet.bytes[Envelope::HEADER_BYTES..]);
+                    }
+                    let bytes = Bytes::copy_from_slice(&packet.bytes);
+                    instance
+                        .supervisor
+                        .handle(Input::Message { sender: self.peer_ids[sender], bytes }, clocks)
                 });
                 let work = self
                     .charge_work(process, Counters::from_cpu_us(costs::get_receive_us(packet.bytes.len())));
                 self.usage.add_to_kind(packet.get_kind(), work);
                 if self.config.byzantine.contains(&sender) && self.is_correct(process) {
+                    let epoch = self.get_process_epoch(process);
                     let start_us = self.usage.by_process[process].cpu_us;
                     self.execute_outputs(process);
-                    self.checker.check_answer(process, self.usage.by_process[process].cpu_us - start_us);
+                    self.epochs[epoch]
+                        .checker
+                        .check_answer(process, self.usage.by_process[process].cpu_us - start_us);
                 }
             }
-            Event::JobFinished(job) => {
-                let input = instance.run_job(job);
-                instance.call(|validator| validator.handle(input, clocks));
+            Event::JobFinished(job, scheme) => {
+                let input = instance.run_job(job, &*scheme);
+                instance.call(|supervisor| supervisor.handle(input, clocks));
             }
             Event::Synced { sync_id, record_count } => {
                 disk.sync(record_count);
-                instance.call(|validator| validator.handle(Input::Synced(sync_id), clocks));
+                instance.call(|supervisor| supervisor.handle(Input::Synced(sync_id), clocks));
             }
         }
         self.execute_outputs(process);
@@ -378,10 +436,10 @@ impl Simulation {
         let max_wall_us = &mut self.get_instance(process).max_wall_us;
         *max_wall_us = clocks.wall_us.max(*max_wall_us);
         for _ in 0..MAX_STEPS_PER_INSTANT {
-            let has_more_work = self.get_instance(process).call(|validator| validator.advance(clocks));
+            let has_more_work = self.get_instance(process).call(|supervisor| supervisor.advance(clocks));
             self.execute_outputs(process);
             let instance = self.get_instance(process);
-            let deadline_us = instance.validator.get_deadline_us();
+            let deadline_us = instance.supervisor.get_deadline_us();
             if !has_more_work && deadline_us > clocks.monotonic_us {
                 instance.wake_at_us = u64::MAX;
                 let wake_at_us = deadline_us.saturating_add(instance.started_at_us);
@@ -389,7 +447,9 @@ impl Simulation {
                 return self.schedule_wake(wake_at_us, process);
             }
         }
-        self.checker.report(Property::Panic, format!("process {process} advances without end"));
+        self.get_current_mut()
+            .checker
+            .report(Property::Panic, format!("process {process} advances without end"));
     }
 
     /// Checks the heap of `process`, and what its clients see until it advances again.
@@ -399,17 +459,19 @@ impl Simulation {
         }
         let wall_us = self.get_clocks(process).wall_us;
         let Some(instance) = &mut self.processes[process].instance else { return };
-        self.checker.check_heap(process, instance.heap.current_bytes);
-        self.checker.check_clock_error(process, wall_us, instance.validator.get_health());
+        let checker = &mut self.epochs[instance.epoch].checker;
+        checker.check_heap(process, instance.heap.current_bytes);
+        let Some(validator) = instance.supervisor.get_validator() else { return };
+        checker.check_clock_error(process, wall_us, validator.get_health());
         let was_ready = instance.is_ready;
-        instance.is_ready = instance.validator.get_state() == State::Ready;
+        instance.is_ready = validator.get_state() == State::Ready;
         let (heights, started_at_us) = (instance.heights, instance.started_at_us);
         if instance.is_ready {
-            self.checker.check_ready_state(ReadyState { process, heights, wall_us, started_at_us });
+            checker.check_ready_state(ReadyState { process, heights, wall_us, started_at_us });
         }
         if instance.is_ready && !was_ready {
             let height = heights[Level::Preliminary as usize];
-            self.checker.check_transaction_index(process, height, &instance.transaction_index.read());
+            checker.check_transaction_index(process, height, &instance.transaction_index.read());
         }
     }
 }

@@ -4,12 +4,12 @@ use std::{hash::Hash, rc::Rc};
 
 use bytes::Bytes;
 use rand::RngExt;
-use tiercert_protocol::{Input, Job, MAX_ANSWER_BYTES, Message, Output, SyncId};
-use tiercert_types::{FinalBlock, Height, Level, Record, ValidatorIndex};
+use tiercert_protocol::{Envelope, Input, Job, MAX_ANSWER_BYTES, Message, Output, SyncId};
+use tiercert_types::{FinalBlock, Height, Level, PeerId, Record, ValidatorIndex};
 
-use super::{Delivery, Event, Process, Simulation};
+use super::{Delivery, EpochState, Event, Instance, Process, Simulation};
 use crate::{
-    Counters, ProcessId,
+    Counters, NodeId, ProcessId,
     adversary::{Injection, Interception},
     costs,
     network::Packet,
@@ -29,12 +29,14 @@ impl Simulation {
     }
 
     fn start_job(&mut self, process: ProcessId, job: Job) {
+        let validator = self.get_validator(process).expect("only a member has jobs");
+        let scheme = validator.get_identity().scheme.clone();
         let Some(host) = self.get_host_index(process) else {
             let max_job_us = self.processes[process].max_job_us;
             let duration_us = self.rng.random_range(max_job_us / 2..=max_job_us);
-            return self.schedule(self.now_us + duration_us, process, Event::JobFinished(job));
+            return self.schedule(self.now_us + duration_us, process, Event::JobFinished(job, scheme));
         };
-        let input = self.get_instance(process).run_job(job);
+        let input = self.get_instance(process).run_job(job, &*scheme);
         let work = std::mem::take(&mut *self.meter.lock());
         self.count_work(process, work);
         self.queue_thread(host, process, Some((work.cpu_us, Event::Input(input))));
@@ -58,24 +60,36 @@ impl Simulation {
     }
 
     /// Retains nothing that shares memory with `output`.
-    fn execute_output(&mut self, process: ProcessId, output: &Output) {
-        let Process { index, disk, instance, .. } = &mut self.processes[process];
+    fn execute_output(&mut self, process: ProcessId, output: &Output<PeerId>) {
+        let Process { node, disk, instance, .. } = &mut self.processes[process];
         let instance = instance.as_mut().expect("the process is running");
+        let epoch = &mut self.epochs[instance.epoch];
         match output {
+            Output::EpochEntered(start) => self.record_entry(process, start),
             Output::Send { recipients, bytes, .. } => {
                 self.send(process, recipients, Bytes::copy_from_slice(bytes))
             }
             Output::Loopback(bytes) => {
-                let (sender, clocks) = (*index, self.get_clocks(process));
-                self.get_instance(process).call(|validator| {
-                    validator.handle(Input::Message { sender, bytes: bytes.clone() }, clocks)
-                });
+                let clocks = self.get_clocks(process);
+                self.get_instance(process)
+                    .call(|supervisor| supervisor.handle_loopback(bytes.clone(), clocks));
                 self.charge_work(process, Counters::default());
             }
             Output::Append(record) => {
-                let record = self.checker.copy_record(record);
-                self.checker.check_answers(*index, &record);
-                self.checker.check_record(*index, &record, instance.max_wall_us);
+                // A repaired block may be of an earlier epoch.
+                let epoch = match record {
+                    Record::Final(stored) => &mut self.epochs[stored.block.header.epoch as usize],
+                    _ => epoch,
+                };
+                let record = epoch.checker.copy_record(record);
+                if let Record::Final(stored) = &record {
+                    epoch.checker.check_stored_block(stored);
+                    let is_new = stored.block.header.height as usize == self.stored_blocks.len() + 1;
+                    self.stored_blocks.extend(is_new.then(|| stored.clone()));
+                } else if let Some(index) = epoch.find_index(*node) {
+                    epoch.checker.check_answers(index, &record);
+                    epoch.checker.check_record(index, &record, instance.max_wall_us);
+                }
                 if let Record::Block(block) | Record::Final(FinalBlock { block, .. }) = &record
                     && !disk.state.blocks.contains_key(&block.hash)
                 {
@@ -85,7 +99,7 @@ impl Simulation {
             }
             &Output::Sync(sync_id) => self.start_sync(process, sync_id),
             Output::Job(_) => unreachable!("execute_outputs schedules jobs"),
-            &Output::SendFinalBlocks { recipient, from_height, block_count } => {
+            &Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
                 let (mut answer, mut answer_bytes) = (Vec::new(), 0);
                 let mut blocks = disk.read_blocks(from_height).take(block_count as usize);
                 while let Some(stored) = blocks.next().filter(|_| answer_bytes < MAX_ANSWER_BYTES) {
@@ -96,45 +110,53 @@ impl Simulation {
                 drop(blocks);
                 for bytes in answer {
                     let (input, clocks) = (
-                        Input::FinalBlockSent { recipient, byte_count: bytes.len() },
+                        Input::FinalBlockSent { recipient, epoch, byte_count: bytes.len() },
                         self.get_clocks(process),
                     );
-                    self.get_instance(process).call(|validator| validator.handle(input, clocks));
-                    self.send(process, &[recipient], bytes);
+                    self.get_instance(process).call(|supervisor| supervisor.handle(input, clocks));
+                    self.send(process, &[recipient], Envelope::encode(epoch, &bytes));
                 }
             }
             Output::Peers(peers) => {
-                for peer in peers {
+                let peers = self.map_peer_ids(peers);
+                for peer in &peers {
                     self.probe_peer(process, peer.as_usize());
                     self.dial_peer(process, peer.as_usize());
                 }
-                self.get_instance(process).peers.clone_from(peers);
+                self.get_instance(process).peers = peers;
             }
             Output::Preliminary { block, aggregate } => {
-                let block = self.checker.copy_block(block);
-                self.checker.check_preliminary(&block, aggregate);
+                let block = epoch.checker.copy_block(block);
+                epoch.checker.check_preliminary(&block, aggregate);
                 self.deliver(process, Level::Preliminary, block.header.get_height());
             }
             Output::Full { height, certificate } => {
-                self.checker.check_full(*height, certificate);
+                epoch.checker.check_full(*height, certificate);
                 self.deliver(process, Level::Full, *height);
+                self.announce_change(process);
                 self.charge_work(process, Counters::from_cpu_us(costs::DELIVERY_US));
             }
             Output::Saved(saved) => {
+                let EpochState { nodes, checker, .. } = &mut self.epochs[saved.epoch.0 as usize];
                 let get_stored_height =
-                    |index: ValidatorIndex| self.processes[index].disk.get_synced_height();
-                self.checker.check_saved(saved, get_stored_height);
+                    |index: ValidatorIndex| self.processes[nodes[index]].disk.get_synced_height();
+                checker.check_saved(saved, get_stored_height);
                 self.deliver(process, Level::Saved, saved.get_height());
             }
         }
     }
 
     fn deliver(&mut self, process: ProcessId, level: Level, height: Height) {
-        let heights = &mut self.processes[process].instance.as_mut().expect("the process is running").heights;
-        self.checker.check_order(process, heights, level, height);
+        let Instance { heights, epoch, .. } =
+            self.processes[process].instance.as_mut().expect("the process is running");
+        self.epochs[*epoch].checker.check_order(process, heights, level, height);
         heights[level as usize] = height;
         if self.is_correct(process) {
-            self.checker.record_delivery(level, height);
+            // A validator that is ready in one epoch must not miss what is delivered in another.
+            let epoch_count = self.get_epoch() + 1;
+            self.epochs[..epoch_count]
+                .iter_mut()
+                .for_each(|epoch| epoch.checker.record_delivery(level, height));
             self.deliveries.push(Delivery { time_us: self.now_us, process, level, height });
         }
     }
@@ -145,7 +167,7 @@ impl Simulation {
             && self.processes[peer].instance.is_none()
             && self.get_instance(process).unreachable.insert(peer)
         {
-            let input = Input::Reachability { peer: ValidatorIndex::from_usize(peer), is_reachable: false };
+            let input = Input::Reachability { peer: self.peer_ids[peer], is_reachable: false };
             self.schedule(
                 self.now_us + 2 * self.network.get_delay_us(process, peer),
                 process,
@@ -154,23 +176,37 @@ impl Simulation {
         }
     }
 
-    fn send(&mut self, process: ProcessId, recipients: &[ValidatorIndex], bytes: Bytes) {
-        let Process { index: sender, ref disk, .. } = self.processes[process];
+    fn map_peer_ids(&self, peers: &[PeerId]) -> Vec<NodeId> {
+        peers.iter().map(|peer| self.nodes_by_peer_id[peer]).collect()
+    }
 
+    fn send(&mut self, process: ProcessId, recipients: &[PeerId], bytes: Bytes) {
+        let (Process { node, disk, .. }, recipients) =
+            (&self.processes[process], &self.map_peer_ids(recipients));
         (self.now_us, process, recipients, &bytes).hash(&mut self.trace);
-        let (message, hint) = Message::decode_with_hint(&bytes)
-            .expect("a process sends only messages that its peers can decode");
-        self.hint_count += hint.map_or(0, |_| recipients.len());
+        let (packet, has_hint) = Packet::decode(bytes);
+        self.hint_count += if has_hint { recipients.len() } else { 0 };
         if let Some(observer) = &mut self.observer {
-            observer(self.now_us, process, recipients, &message);
+            observer(self.now_us, process, recipients, &packet.message);
         }
-        self.checker.check_message(sender, recipients, disk, &message);
-        let packet = match self.adversary.intercept(sender, &message, &mut self.checker) {
-            Interception::Deliver => Some(Rc::new(Packet { bytes, message })),
-            Interception::Replace(message) => Some(Packet::new(message)),
+        let epoch_index = match &packet.message {
+            // A repair may need a block of an earlier epoch.
+            Message::Final { block, .. } => block.header.epoch as usize,
+            _ => packet.epoch,
+        };
+        let epoch = &mut self.epochs[epoch_index];
+        // Any node may serve the history of an epoch.
+        let interception = epoch.find_index(*node).map_or(Interception::Deliver, |sender| {
+            let indices = Vec::from_iter(recipients.iter().filter_map(|&node| epoch.find_index(node)));
+            epoch.checker.check_message(sender, &indices, disk, &packet.message);
+            epoch.adversary.intercept(sender, &packet.message, &mut epoch.checker)
+        });
+        let packet = match interception {
+            Interception::Deliver => Some(Rc::new(packet)),
+            Interception::Replace(message) => Some(Packet::new(packet.epoch, message)),
             Interception::Drop => None,
         };
-        self.inject_messages();
+        self.inject_messages(epoch_index);
         let Some(packet) = packet else { return };
 
         let cpu_us = costs::get_send_us(packet.bytes.len());
@@ -190,15 +226,17 @@ impl Simulation {
     }
 
     /// The adversary's own messages pass every partition.
-    pub(super) fn inject_messages(&mut self) {
+    pub(super) fn inject_messages(&mut self, epoch: usize) {
         for Injection { sender, recipients, delay_us, message } in
-            std::mem::take(&mut self.adversary.injections)
+            std::mem::take(&mut self.epochs[epoch].adversary.injections)
         {
-            self.checker.check_message(sender, &recipients, &self.processes[sender].disk, &message);
-            let packet = Packet::new(message);
+            let EpochState { nodes, checker, .. } = &mut self.epochs[epoch];
+            let node = nodes[sender];
+            checker.check_message(sender, &recipients, &self.processes[node].disk, &message);
+            let packet = Packet::new(epoch, message);
             for recipient in recipients.into_iter().filter(|&recipient| recipient != sender) {
-                let event = Event::Message { sender, packet: packet.clone() };
-                self.schedule(self.now_us + delay_us, recipient.as_usize(), event);
+                let event = Event::Message { sender: node, packet: packet.clone() };
+                self.schedule(self.now_us + delay_us, self.epochs[epoch].nodes[recipient].as_usize(), event);
             }
         }
     }

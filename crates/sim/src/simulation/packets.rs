@@ -3,7 +3,6 @@
 use std::{rc::Rc, time::Duration};
 
 use tiercert_network::testing::Arrival;
-use tiercert_protocol::Message;
 
 use super::{Event, Simulation};
 use crate::{MILLISECOND, network::Packet};
@@ -20,10 +19,9 @@ impl Simulation {
         for (time, from, to, Arrival::Datagram(bytes) | Arrival::Stream(bytes)) in
             std::mem::take(&mut network.arrivals)
         {
-            let (message, _) = Message::decode_with_hint(&bytes).expect("the transport alters no message");
-            let (sender, packet) = (&self.processes[from], Rc::new(Packet { bytes, message }));
+            let (sender, packet) = (&self.processes[from], Rc::new(Packet::decode(bytes).0));
             let time_us = time.as_micros() as u64 + sender.faults.delay_ms * MILLISECOND;
-            self.schedule(time_us, to, Event::Message { sender: sender.index, packet });
+            self.schedule(time_us, to, Event::Message { sender: sender.node, packet });
         }
         true
     }

@@ -76,7 +76,7 @@ fn require_child(simulation: &mut Simulation, parent: &Block) -> TestResult {
     restart_processes(simulation, &ALL);
     simulation.wait_for_new_block(&ALL, Level::Saved, 5 * SECOND)?;
     let child = &simulation.get_chain()[4];
-    assert!(child.header.parent_hash == parent.hash && child.metadata[0] == 4);
+    assert!(child.header.parent_hash == parent.hash && child.metadata[0] == 5);
     wait_until_ready(simulation, &ALL, 5 * SECOND).map(drop)
 }
 

@@ -11,6 +11,7 @@ mod disk_sequence;
 mod dissemination;
 mod drain;
 mod drain_operator;
+mod epochs;
 mod failover;
 mod faulty_load;
 mod first_release;

@@ -17,7 +17,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "3671bf03ba3eb81395626ae9cc05dadd6011d785be29c69ddf077ff330d6ba28"),
+    (5, "2984771305a5938667bf0302db7cf3f571b987f58d7b17fc89e80aaaf3b87a3d"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -62,6 +62,7 @@ fn build_samples() -> Vec<Message> {
         Statement::Skip { view },
         statement,
         Statement::Store { height },
+        Statement::Close { view, height, block_hash },
     ];
     let certificates =
         Vec::from(statements.map(|statement| Certificate { statement, aggregate: aggregate.clone() }));

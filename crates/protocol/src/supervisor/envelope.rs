@@ -1,0 +1,23 @@
+//! Names the epoch of a message, so that no instance judges the certificates or indices of another.
+
+use bytes::Bytes;
+use tiercert_types::Epoch;
+
+/// `epoch` in little-endian form, and then an encoded [`Message`](crate::Message).
+pub struct Envelope {
+    pub epoch: Epoch,
+    pub payload: Bytes,
+}
+
+impl Envelope {
+    pub const HEADER_BYTES: usize = size_of::<Epoch>();
+
+    pub fn encode(epoch: Epoch, payload: &[u8]) -> Bytes {
+        [&epoch.0.to_le_bytes(), payload].concat().into()
+    }
+
+    pub fn decode(bytes: &Bytes) -> Option<Self> {
+        let epoch = Epoch(u64::from_le_bytes(*bytes.first_chunk()?));
+        Some(Self { epoch, payload: bytes.slice(Self::HEADER_BYTES..) })
+    }
+}
