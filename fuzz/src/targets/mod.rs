@@ -4,6 +4,7 @@ mod application;
 mod ceremony;
 mod config;
 mod datagram;
+mod follower;
 mod handover;
 mod log;
 mod message;
@@ -21,12 +22,13 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 10] = [
+pub const TARGETS: [(&str, Constructor); 11] = [
     ("application", || Box::new(application::ApplicationTarget::new())),
     ("ceremony", || Box::new(ceremony::CeremonyTarget::new())),
     ("config", || Box::new(config::ConfigTarget::new())),
     ("datagram", || Box::new(datagram::DatagramTarget)),
     ("handover", || Box::new(handover::HandoverTarget::new())),
+    ("follower", || Box::new(follower::FollowerTarget::new())),
     ("log", || Box::new(log::LogTarget)),
     ("message", || Box::new(message::MessageTarget)),
     ("proof", || Box::new(proof::ProofTarget::new())),
