@@ -135,7 +135,9 @@ fn describe_fault(recording: &Recording, fault: &PlannedFault) -> Option<Disrupt
 fn iter_exits(recording: &Recording, history: &History) -> impl Iterator<Item = Disruption> {
     history.events.iter().filter_map(|event| {
         let (validator, start_us) = match *event {
-            Event::Exit(ref exit) => (exit.validator, convert_to_us(exit.time_s)),
+            Event::Exit(ref exit) if !recording.plan.iter_followers().contains(&exit.validator) => {
+                (exit.validator, convert_to_us(exit.time_s))
+            }
             Event::Shutdown { validator, time_us } => (validator, time_us),
             _ => return None,
         };

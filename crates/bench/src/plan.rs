@@ -28,6 +28,7 @@ pub(crate) struct Plan {
     pub hosts: Vec<Host>,
     /// The validators of each region.
     pub regions: Vec<Range<u32>>,
+    /// Those of the validators, and then of the followers.
     pub placements: Vec<Placement>,
     pub observers: Vec<Observer>,
     /// One for each occurrence of the scenario's faults, followed by the inner cuts of each staggered partition.
@@ -79,6 +80,7 @@ impl Plan {
         let mut plan =
             Self { scenario, hosts, regions, placements: vec![], observers: vec![], faults: vec![] };
         plan.place_validators()?;
+        plan.place_followers();
         plan.draw_observers();
         plan.draw_targets()?;
         plan.split_staggered_partitions();
@@ -99,6 +101,22 @@ impl Plan {
 
     pub fn iter_validators(&self) -> Range<u32> {
         0..self.scenario.validators as u32
+    }
+
+    pub fn iter_followers(&self) -> Range<u32> {
+        self.scenario.validators as u32..(self.scenario.validators + self.scenario.followers) as u32
+    }
+
+    /// Returns the validators and the followers of `host`.
+    pub fn list_host_nodes(&self, host: usize) -> Vec<u32> {
+        (0..self.placements.len() as u32).filter(|&node| self.get_placement(node).host == host).collect()
+    }
+
+    /// Returns the node that serves the subscribers and senders of `validator`: a follower of its region, if there is one.
+    pub fn get_serving_node(&self, validator: u32) -> u32 {
+        let region = self.get_placement(validator).region;
+        let mut followers = self.iter_followers().skip(region).step_by(self.regions.len());
+        followers.nth(validator as usize % followers.len().max(1)).unwrap_or(validator)
     }
 
     /// Returns the validator `step` indices after `validator`, wrapping around within its region.
@@ -151,6 +169,16 @@ impl Plan {
             }
         }
         Ok(())
+    }
+
+    /// Each follower runs beside the clients of its first upstream, which `ClusterSpec::add_followers` selects.
+    fn place_followers(&mut self) {
+        for offset in 0..self.scenario.followers {
+            let first_validator = self.regions[offset % self.regions.len()].start;
+            let upstream =
+                self.get_placement(self.find_neighbor(first_validator, offset / self.regions.len()));
+            self.placements.push(Placement { host: upstream.client_host, ..upstream });
+        }
     }
 
     fn draw_observers(&mut self) {

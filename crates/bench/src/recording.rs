@@ -93,7 +93,7 @@ impl Recording {
                 Event::FaultStarted { targets, .. } => {
                     targets.iter().all(|&index| (index as usize) < validator_count)
                 }
-                Event::Exit(exit) => (exit.validator as usize) < validator_count,
+                Event::Exit(exit) => (exit.validator as usize) < validator_count + header.scenario.followers,
                 Event::Shutdown { validator, .. }
                 | Event::Disk { validator, .. }
                 | Event::DiskAtKill { validator, .. } => (*validator as usize) < validator_count,

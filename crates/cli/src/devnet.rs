@@ -40,7 +40,7 @@ pub struct DevnetArguments {
     /// The number of validators, from 4 to 4000 [default: that of DIR, else of the scenario, else 10].
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
-    /// The number of followers. Follower j gets the index N+j and the API port P+2N+j [default: that of DIR, else 0].
+    /// The number of followers. Follower j gets the index N+j and the API port P+2N+j [default: that of DIR, else of the scenario, else 0].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=MAX_FOLLOWER_COUNT as i64))]
     followers: Option<u16>,
     /// The directory of the chain. If it holds one already, that chain resumes.
@@ -69,7 +69,7 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         check_resumption(&arguments, &scenario, spec).map_err(BadInput::wrap)?;
     }
     let validator_count = stored_spec.as_ref().map_or(scenario.validators, |spec| spec.validators.len());
-    let requested_count = arguments.followers.map_or(0, usize::from);
+    let requested_count = arguments.followers.map_or(scenario.followers, usize::from);
     let follower_count = stored_spec.as_ref().map_or(requested_count, |spec| spec.followers.len());
     let node_count = validator_count + follower_count;
     check_resources(&arguments.dir, node_count, node_count, 0)?;

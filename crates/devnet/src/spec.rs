@@ -1,7 +1,6 @@
 //! The description of a development cluster.
 
 use std::{
-    collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
     time::SystemTime,
 };
@@ -127,24 +126,35 @@ impl ClusterSpec {
         }
     }
 
-    /// Adds a follower on each loopback port of `ports`. They take the regions, and the validators of each, in turn.
+    /// As [`Self::add_followers`] for a local cluster, with one on each loopback port of `ports`.
     pub fn add_local_followers(&mut self, ports: impl IntoIterator<Item = u16>) {
-        let mut regions = BTreeMap::<&str, Vec<String>>::new();
-        for validator in &self.validators {
-            regions.entry(&validator.region).or_default().push(format_api_url(validator.api_address));
-        }
-        let regions = Vec::from_iter(regions);
-        for port in ports {
+        let api_urls =
+            Vec::from_iter(self.validators.iter().map(|validator| format_api_url(validator.api_address)));
+        self.add_followers(ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into()), &api_urls);
+    }
+
+    /// Adds a follower that binds each of `api_addresses`. They take the regions, and the validators of each, in turn.
+    /// `api_urls` are those of the validators.
+    pub fn add_followers(
+        &mut self,
+        api_addresses: impl IntoIterator<Item = SocketAddr>,
+        api_urls: &[String],
+    ) {
+        let validators =
+            Vec::from_iter(self.validators.iter().map(|validator| &validator.region).zip(api_urls));
+        let regions = Vec::from_iter(validators.chunk_by(|(first, _), (second, _)| first == second));
+        for api_address in api_addresses {
             let (turn, own_index) =
                 (self.followers.len() / regions.len(), self.followers.len() % regions.len());
             let upstreams = (0..regions.len()).flat_map(|offset| {
-                let (_, urls) = &regions[(own_index + offset) % regions.len()];
-                let count = if offset == 0 { LOCAL_UPSTREAM_COUNT.min(urls.len()) } else { 1 };
-                urls.iter().cycle().skip(turn).take(count).cloned()
+                let members = regions[(own_index + offset) % regions.len()];
+                let count = if offset == 0 { LOCAL_UPSTREAM_COUNT.min(members.len()) } else { 1 };
+                members.iter().cycle().skip(turn).take(count).map(|&(_, url)| url.clone())
             });
+            let (region, _) = regions[own_index][0];
             self.followers.push(FollowerSpec {
-                region: regions[own_index].0.to_owned(),
-                api_address: (Ipv4Addr::LOCALHOST, port).into(),
+                region: region.clone(),
+                api_address,
                 upstreams: upstreams.collect(),
             });
         }

@@ -18,7 +18,7 @@ pub(super) struct Context {
     pub plan: Arc<Plan>,
     pub host: usize,
     pub genesis: Arc<Genesis>,
-    /// The `host:port` of each validator's API.
+    /// The `host:port` of the API of each validator and follower.
     pub api_addresses: Vec<String>,
     pub clock: Arc<Clock>,
     /// The Unix time of the end of the warm-up.

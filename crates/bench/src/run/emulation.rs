@@ -47,7 +47,8 @@ impl Emulation {
 /// Starts the emulator, and attaches the cluster of `spec` to it.
 pub(super) fn start_emulator(plan: &Plan, spec: &mut ClusterSpec) -> anyhow::Result<Emulation> {
     spec.attach_emulator();
-    let node_regions = Vec::from_iter(plan.placements.iter().map(|placement| placement.region));
+    let node_regions =
+        Vec::from_iter(plan.iter_validators().map(|validator| plan.get_placement(validator).region));
     let build_at = |time_s| build_topology(&plan.scenario, node_regions.clone(), time_s);
     let times_s = plan.scenario.network.list_change_times_s();
     let changes = times_s.into_iter().map(|time_s| (Duration::from_secs_f64(time_s), build_at(Some(time_s))));

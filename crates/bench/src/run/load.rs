@@ -54,7 +54,7 @@ pub(super) struct Load(Vec<(Arc<Generator>, Runtime)>);
 
 struct Generator {
     context: Arc<Context>,
-    /// For each entry validator, the client of its senders and the validators that it uses, once it is needed.
+    /// For each entry validator, the client of its senders and the nodes that it uses, once it is needed.
     clients: Vec<OnceLock<(Client, Vec<u32>)>>,
     shared_client: Client,
     proven_blocks: Mutex<HashSet<(Height, Hash)>>,
@@ -137,7 +137,10 @@ impl Generator {
             let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
             let mut validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
             validators.extend(self.iter_remote_entries(entry).filter(|_| is_extended));
-            (self.context.select_endpoints(&self.shared_client, &validators), validators)
+            let (mut seen, nodes) =
+                (HashSet::new(), validators.into_iter().map(|validator| plan.get_serving_node(validator)));
+            let nodes = Vec::from_iter(nodes.filter(|&node| seen.insert(node)));
+            (self.context.select_endpoints(&self.shared_client, &nodes), nodes)
         })
     }
 

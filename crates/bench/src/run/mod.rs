@@ -300,6 +300,8 @@ impl PreparedRun {
         let local_count = self.validators.cluster.get_layout().validators.len();
         tracing::info!("starting {local_count} validators");
         self.validators.apply_faults()?;
+        self.validators.cluster.spawn_all(&self.validators.list_followers())?;
+        self.validators.cluster.write_manifest()?;
         if let Some(start_time_ms) = session.get_start_time_ms() {
             return Ok((start_time_ms as i64 * 1000, None));
         }

@@ -33,18 +33,22 @@ const SECRET_FILE: &str = "secret.json";
 
 pub(super) struct Endpoints {
     pub spec: ClusterSpec,
-    /// The `host:port` of each validator's API.
+    /// The `host:port` of the API of each validator and follower.
     pub api_addresses: Vec<String>,
     _ports: Option<PortRange>,
 }
 
 impl Endpoints {
     pub fn reserve_local(plan: &Plan, base_port: Option<u16>) -> anyhow::Result<Self> {
-        let ports = PortRange::reserve(2 * plan.scenario.validators, base_port)?;
-        let spec =
+        let follower_offsets =
+            2 * plan.scenario.validators..2 * plan.scenario.validators + plan.scenario.followers;
+        let ports = PortRange::reserve(follower_offsets.end, base_port)?;
+        let mut spec =
             plan.scenario.configure_cluster(ClusterSpec::new_local(plan.scenario.assign_regions(), &ports));
-        let api_addresses =
-            spec.validators.iter().map(|validator| validator.api_address.to_string()).collect();
+        spec.add_local_followers(follower_offsets.map(|offset| ports.get_port(offset)));
+        let addresses = spec.validators.iter().map(|validator| validator.api_address);
+        let addresses = addresses.chain(spec.followers.iter().map(|follower| follower.api_address));
+        let api_addresses = addresses.map(|address| address.to_string()).collect();
         Ok(Self { spec, api_addresses, _ports: Some(ports) })
     }
 
@@ -67,7 +71,8 @@ impl Endpoints {
     /// The caller sets the spec's genesis time, share width and seed.
     pub fn assign_distributed(plan: &Plan, distribution: &Distribution) -> anyhow::Result<Self> {
         let hosts = &distribution.hosts;
-        let (mut validators, mut api_addresses) = (Vec::new(), Vec::new());
+        let (mut validators, mut follower_addresses, mut api_addresses) =
+            (Vec::new(), Vec::new(), Vec::new());
         let mut last_ports: Vec<u16> = hosts.iter().map(|host| host.base_port).collect();
         for placement in &plan.placements {
             let (index, host) = (placement.host, &hosts[placement.host]);
@@ -78,15 +83,21 @@ impl Endpoints {
             api_addresses.push(
                 SocketAddr::new(distribution.get_control_address(index).ip(), peer_port - 1).to_string(),
             );
+            let api_address = distribution.get_bind_address(index, peer_port - 1);
+            if validators.len() == plan.scenario.validators {
+                follower_addresses.push(api_address);
+                continue;
+            }
             validators.push(ValidatorSpec {
                 region: host.region.clone(),
                 peer_address: format!("{}:{peer_port}", host.address),
                 listen_address: distribution.get_bind_address(index, peer_port),
-                api_address: distribution.get_bind_address(index, peer_port - 1),
+                api_address,
                 faults: Default::default(),
             });
         }
-        let spec = plan.scenario.configure_cluster(ClusterSpec::new(validators));
+        let mut spec = plan.scenario.configure_cluster(ClusterSpec::new(validators));
+        spec.add_followers(follower_addresses, &api_addresses);
         Ok(Self { spec, api_addresses, _ports: None })
     }
 }
@@ -136,7 +147,7 @@ impl ClusterDirectory {
         let rollbacks = plan.faults.iter().filter(|fault| fault.spec.kind == FaultKind::RollbackDisk);
         let backups = rollbacks.flat_map(|fault| &fault.targets);
         let backup_count = backups.filter(|&&target| plan.get_placement(target).host == host).count();
-        let local_count = plan.list_host_validators(host).len();
+        let local_count = plan.list_host_nodes(host).len();
         let disk_bytes = match self.is_prepared() {
             true => 0.0,
             false => (chain_bytes + reserved_bytes) * local_count as f64 + chain_bytes * backup_count as f64,
@@ -145,7 +156,10 @@ impl ClusterDirectory {
             "cannot run the scenario (disk space grows with duration_s and load; --data-dir moves it)",
         )?;
 
-        let client_count = plan.placements.iter().filter(|placement| placement.client_host == host).count();
+        let client_count = plan
+            .iter_validators()
+            .filter(|&validator| plan.get_placement(validator).client_host == host)
+            .count();
         let subscriber_count = load.subscribers * client_count / scenario.validators;
         let required_count =
             (subscriber_count + 2 * scenario.validators + local_count + SPARE_DESCRIPTORS) as u64;
@@ -169,10 +183,10 @@ impl ClusterDirectory {
         has_run_before: bool,
     ) -> anyhow::Result<Layout> {
         self.is_owned.set(true);
-        let validators = plan.list_host_validators(host);
+        let nodes = plan.list_host_nodes(host);
         if self.is_prepared() {
             tracing::info!("resuming from {}", self.path.display());
-            return Ok(Layout::read(&self.path, spec, &validators)?);
+            return Ok(Layout::read(&self.path, spec, &nodes)?);
         }
         if has_run_before {
             tracing::warn!(
@@ -182,7 +196,7 @@ impl ClusterDirectory {
         let write_layout = || {
             fs::create_dir_all(&self.path)?;
             empty_directory(&self.path)?;
-            let layout = prepare(&self.path, spec, &validators)?;
+            let layout = prepare(&self.path, spec, &nodes)?;
             for local in layout.validators.values().filter(|_| has_run_before) {
                 empty_directory(&local.data_dir)?;
             }

@@ -182,7 +182,7 @@ struct EventStream {
 impl EventStream {
     /// Starts at `first_height`, or else at the latest block.
     async fn open(context: &Context, validator: u32, first_height: Option<u64>) -> io::Result<Self> {
-        let address = &context.api_addresses[validator as usize];
+        let address = &context.api_addresses[context.plan.get_serving_node(validator) as usize];
         let mut socket = timeout(READ_TIMEOUT, TcpStream::connect(address)).await??;
         let query = first_height.map(|height| format!("?from_height={height}")).unwrap_or_default();
         let request = format!(

@@ -24,7 +24,7 @@ use super::{
     validators::Validators,
 };
 use crate::{
-    connectivity::Reachability,
+    connectivity::{Connectivity, Reachability},
     history::Event,
     plan::Plan,
     scenario::{Fault, FaultKind, Role},
@@ -329,7 +329,9 @@ impl<'a> Timeline<'a> {
     }
 
     fn update_probes(&mut self) {
-        let reachabilities = self.validators.compute_connectivity().reachabilities;
+        let Connectivity { has_quorum, reachabilities } = self.validators.compute_connectivity();
+        let follower_mode = if has_quorum { ProbeMode::Frequent } else { ProbeMode::Complete };
+        let follower_modes = self.validators.list_followers().into_iter().map(|node| (node, follower_mode));
         let modes = self.validators.list_responsive().into_iter().map(|validator| {
             let is_cut_off = reachabilities[validator as usize] == Reachability::CutOff;
             if is_cut_off || self.validators.has_wrong_clock(validator) {
@@ -341,7 +343,7 @@ impl<'a> Timeline<'a> {
                 if self.lagging.contains(&validator) { ProbeMode::Frequent } else { ProbeMode::Background },
             )
         });
-        self.prober.set_modes(&modes.collect());
+        self.prober.set_modes(&modes.chain(follower_modes).collect());
     }
 
     fn change_disks(

@@ -79,6 +79,11 @@ impl Validators {
         self.select_local(|validator| self.is_responsive(validator))
     }
 
+    /// No fault targets them.
+    pub fn list_followers(&self) -> Vec<u32> {
+        self.cluster.get_layout().followers.keys().copied().collect()
+    }
+
     /// Applies the active faults, and the exits on this host.
     pub fn compute_connectivity(&self) -> Connectivity {
         let exited = self.select_local(|validator| self.cluster.get_pid(validator).is_none());

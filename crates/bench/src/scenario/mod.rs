@@ -28,6 +28,8 @@ pub struct Scenario {
     pub name: String,
     pub seed: u64,
     pub validators: usize,
+    /// If there are any, subscribers and senders use them in place of the validators.
+    pub followers: usize,
     pub duration_s: f64,
     pub warmup_s: f64,
     pub block_interval_ms: u64,
@@ -68,6 +70,7 @@ impl Default for Scenario {
             name: "zaredo".into(),
             seed: 1,
             validators: 1000,
+            followers: 0,
             duration_s: 120.0,
             warmup_s: 10.0,
             block_interval_ms: 500,

@@ -65,6 +65,12 @@ fn check_arrivals(key: &str, rate: f64, sizes: Option<[usize; 2]>) -> Result<(),
 impl Scenario {
     pub(crate) fn validate(&self) -> Result<(), KeyError> {
         check_range("validators", self.validators as f64, 4.0..=4000.0)?;
+        check_range("followers", self.followers as f64, 0.0..=tiercert_devnet::MAX_FOLLOWER_COUNT as f64)?;
+        require(
+            self.followers == 0 || self.followers >= self.regions.len(),
+            "followers",
+            &format!("must be 0, or at least one for each of the {} regions", self.regions.len()),
+        )?;
         check_range("block_interval_ms", self.block_interval_ms as f64, 10.0..=60_000.0)?;
         check_range("duration_s", self.duration_s, self.block_interval_ms as f64 / 1e3..=MAX_DURATION_S)?;
         check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;

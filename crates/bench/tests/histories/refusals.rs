@@ -112,3 +112,20 @@ fn service_deep_into_an_unexplained_halt_breaks_p5() {
     run.add_probe(20_000_000, Answer::Served);
     run.assert_violation("P5", "served a request at 20.000 s without a new block since 0.500 s");
 }
+
+#[test]
+fn follower_must_refuse_4200_ms_into_an_outage_and_may_serve_during_a_partition() {
+    let mut run = Run::new();
+    run.history.header.scenario.followers = 1;
+    run.inject_fault(PARTITION, &[0, 1, 2], 2_000_000, Some(9_000_000));
+    run.add_request(8_000_000, Request::Submission, Answer::Served).validator = 4;
+    run.assert_no_violation();
+
+    let mut run = Run::new();
+    run.history.header.scenario.followers = 1;
+    run.lose_quorum(9_000_000);
+    run.add_request(13_200_000, Request::Submission, Answer::Served).validator = 4;
+    run.assert_no_violation();
+    run.add_request(13_200_001, Request::Submission, Answer::Served).validator = 4;
+    run.assert_violation("P5", "4 accepted a submission at 13.200 s");
+}

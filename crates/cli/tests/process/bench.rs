@@ -581,3 +581,21 @@ fn subscribers_of_a_lost_region_fail_over_to_another() {
     assert_eq!((rounds.scheduled, rounds.timed_out), (20 * 12, 0));
     assert!(summary.subscribers.reconnections > 0 && rounds.latency_ms.max.is_some(), "{summary:?}");
 }
+
+#[test]
+fn clients_use_followers_and_probes_cover_them() {
+    let bench = Bench::new(r#"{ kind = "pause", target.count = 2, at_s = 1, duration_s = 6 }"#);
+    let summary = bench.run("--set followers=2 --set duration_s=10");
+    assert!(summary.transactions.completed > 0 && summary.subscribers.events > 0, "{summary:?}");
+    let (mut refusing_nodes, mut has_refused_probe) = (std::collections::BTreeSet::new(), false);
+    for event in bench.read_events("history-0-0.jsonl.gz") {
+        match event {
+            Event::Refusal(refusal) => refusing_nodes.extend(refusal.reasons.iter().map(|&(node, _)| node)),
+            Event::Probe(probe) => {
+                has_refused_probe |= probe.validator == 5 && probe.reason.as_deref() == Some("no_quorum")
+            }
+            _ => {}
+        }
+    }
+    assert_eq!((refusing_nodes, has_refused_probe), ([4, 5].into(), true));
+}
