@@ -9,8 +9,10 @@ use crate::time::Timers;
 const RETRY_DELAY_US: u64 = 250_000;
 /// A follower that is behind keeps its upstream while that delivers this multiple of the chain's rate.
 const MIN_CATCH_UP_RATIO: u64 = 2;
-/// Receiving this much more of one frame counts as progress, so that a large block crosses a slow link.
-const PROGRESS_BYTES: usize = 128 << 10;
+/// The bytes of one frame count as progress for this long, which is all that an endless frame gains an upstream. The time
+/// doubles whenever it ends a stream, so that a large block crosses a slow link, until the follower is ready again.
+const MIN_FRAME_TIMEOUT_US: u64 = 4_000_000;
+const MAX_FRAME_TIMEOUT_US: u64 = 64_000_000;
 /// The stream moves after this many blocks in a row that another upstream had much earlier.
 const MAX_LATE_BLOCK_COUNT: usize = 8;
 
@@ -27,8 +29,10 @@ pub struct Failover {
     failure_count: usize,
     /// When the stream was opened, or last made progress.
     pub progress_at_us: u64,
-    /// The size of the incomplete frame at that time.
-    partial_bytes: usize,
+    /// The same, without the progress of an incomplete frame.
+    frame_start_us: u64,
+    frame_timeout_us: u64,
+    is_frame_overdue: bool,
     term_start_us: u64,
     /// The slot time of the tip at `term_start_us`.
     term_tip_time_ms: u64,
@@ -45,7 +49,9 @@ impl Failover {
             late_block_count: 0,
             failure_count: 0,
             progress_at_us: 0,
-            partial_bytes: 0,
+            frame_start_us: 0,
+            frame_timeout_us: MIN_FRAME_TIMEOUT_US,
+            is_frame_overdue: false,
             term_start_us: 0,
             term_tip_time_ms: 0,
         }
@@ -59,7 +65,7 @@ impl Failover {
     pub fn poll_open(&mut self, tip_time_ms: u64, timers: &mut Timers) -> bool {
         let is_due = self.open_at_us.take_if(|time_us| timers.poll(*time_us)).is_some();
         if is_due {
-            (self.progress_at_us, self.partial_bytes) = (timers.now.monotonic_us, 0);
+            (self.progress_at_us, self.frame_start_us) = (timers.now.monotonic_us, timers.now.monotonic_us);
             (self.opened_at_us, self.late_block_count) = (timers.now.monotonic_us, 0);
             self.start_term(tip_time_ms, timers.now.monotonic_us);
         }
@@ -69,6 +75,9 @@ impl Failover {
     /// The next stream is to `successor`, or else to the next upstream.
     pub fn close_stream(&mut self, successor: Option<usize>, now_us: u64) {
         self.failure_count += 1;
+        if std::mem::take(&mut self.is_frame_overdue) {
+            self.frame_timeout_us = MAX_FRAME_TIMEOUT_US.min(2 * self.frame_timeout_us);
+        }
         let delay_us = if self.failure_count >= self.upstream_count { RETRY_DELAY_US } else { 0 };
         self.open_at_us = Some(now_us + delay_us);
         self.current = successor.unwrap_or((self.current + 1) % self.upstream_count);
@@ -84,17 +93,20 @@ impl Failover {
 
     /// Notes that the stream has delivered a new block or full certificate.
     pub fn record_progress(&mut self, now_us: u64) {
-        (self.progress_at_us, self.partial_bytes, self.failure_count) = (now_us, 0, 0);
+        (self.progress_at_us, self.frame_start_us) = (now_us, now_us);
+        (self.failure_count, self.is_frame_overdue) = (0, false);
     }
 
-    /// Takes the size of the incomplete frame. The limit of a frame bounds the time that this gains an upstream.
-    pub fn record_partial_frame(&mut self, byte_count: usize, tip_time_ms: u64, now_us: u64) {
-        if byte_count >= self.partial_bytes + PROGRESS_BYTES {
-            (self.progress_at_us, self.partial_bytes) = (now_us, byte_count);
-            // Only the first block of a term extends it, or a slow upstream would never be replaced.
-            if tip_time_ms == self.term_tip_time_ms {
-                self.term_start_us = now_us;
-            }
+    /// Notes that more of an incomplete frame has arrived.
+    pub fn record_partial_frame(&mut self, tip_time_ms: u64, now_us: u64) {
+        if now_us >= self.frame_start_us + self.frame_timeout_us {
+            self.is_frame_overdue = true;
+            return;
+        }
+        self.progress_at_us = now_us;
+        // Only the first block of a term extends it, or a slow upstream would never be replaced.
+        if tip_time_ms == self.term_tip_time_ms {
+            self.term_start_us = now_us;
         }
     }
 
@@ -106,7 +118,13 @@ impl Failover {
         self.late_block_count >= MAX_LATE_BLOCK_COUNT
     }
 
-    pub fn start_term(&mut self, tip_time_ms: u64, now_us: u64) {
+    /// Notes that a recent block has been saved.
+    pub fn record_readiness(&mut self, tip_time_ms: u64, now_us: u64) {
+        self.frame_timeout_us = MIN_FRAME_TIMEOUT_US;
+        self.start_term(tip_time_ms, now_us);
+    }
+
+    fn start_term(&mut self, tip_time_ms: u64, now_us: u64) {
         (self.term_start_us, self.term_tip_time_ms) = (now_us, tip_time_ms);
     }
 

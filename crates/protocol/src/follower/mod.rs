@@ -124,11 +124,9 @@ impl Follower {
                 (lead, self.block_at_us) = (self.nonces.record_final(block), Some(now_us));
             }
         }
-        self.failover.record_partial_frame(
-            self.decoder.get_buffered_bytes(),
-            self.replica.get_tip_time_ms(),
-            now_us,
-        );
+        if self.decoder.get_buffered_bytes() > 0 {
+            self.failover.record_partial_frame(self.replica.get_tip_time_ms(), now_us);
+        }
         if let Some(lead) = lead
             && self.failover.record_lead(lead.upstream, lead.time_us, self.get_max_lag_us(), now_us)
         {
@@ -183,9 +181,11 @@ impl Follower {
 
     fn check_stream(&mut self, term_us: u64, timers: &mut Timers) {
         let (now_us, max_lag_us) = (timers.now.monotonic_us, self.get_max_lag_us());
-        // A claim may be false, so it counts only once the next block is overdue.
+        // A claim may be false, so it counts only once the next block is overdue. Only the second upstream's counts,
+        // or two liars could pass the stream to each other.
         let due_at_us = self.failover.progress_at_us + 1000 * self.genesis.block_interval_ms;
-        if let Some(lead) = self.nonces.find_claimed_lead(self.failover.current)
+        if let Some(lead) = self.nonces.find_claimed_lead(self.failover.second)
+            && lead.upstream != self.failover.current
             && timers.poll(lead.time_us.max(due_at_us) + max_lag_us)
         {
             self.close_stream(Some(lead.upstream), "another upstream reports a later block", now_us);
@@ -206,7 +206,7 @@ impl Follower {
         let ready_until_us = self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us);
         let is_fresh = !timers.poll(ready_until_us);
         if std::mem::replace(&mut self.ready_until_us, ready_until_us) < ready_until_us && is_fresh {
-            self.failover.start_term(replica.get_tip_time_ms(), now.monotonic_us);
+            self.failover.record_readiness(replica.get_tip_time_ms(), now.monotonic_us);
         }
         // The last blocks before a halt were recent on arrival, and those of a catch-up are not.
         let is_catching_up = self.block_at_us.is_none_or(|time_us| time_us >= ready_until_us)

@@ -122,9 +122,9 @@ impl Nonces {
             .retain(|claim| claim.height > preliminary_height && claim.issued_at_us >= min_issue_time_us);
     }
 
-    /// Returns the earliest unverified claim of a later block by any upstream but `excluded`.
-    pub fn find_claimed_lead(&self, excluded: usize) -> Option<Lead> {
-        let claim = self.claims.iter().find(|claim| claim.upstream != excluded)?;
-        Some(Lead { upstream: claim.upstream, time_us: claim.arrived_at_us })
+    /// Returns the earliest unverified claim of a later block by `upstream`.
+    pub fn find_claimed_lead(&self, upstream: usize) -> Option<Lead> {
+        let claim = self.claims.iter().find(|claim| claim.upstream == upstream)?;
+        Some(Lead { upstream, time_us: claim.arrived_at_us })
     }
 }
