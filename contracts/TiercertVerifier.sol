@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: Apache-2.0
 pragma solidity ^0.8.30;
 
-/// @title Verifies tiercert's full certificates and transaction proofs against the group key alone.
+/// @title Verifies tiercert's full certificates, transaction proofs and results against the group key alone.
 /// @notice Needs the BLS12-381 precompiles of EIP-2537 (Prague or later). Without them, deployment reverts.
 /// @dev Points have the uncompressed encoding of EIP-2537, with each 48-byte field element padded to 64 bytes.
 /// The contract is stateless after deployment: a caller that acts on a proof must itself prevent replays.
@@ -19,9 +19,33 @@ contract TiercertVerifier {
         bytes32 metadataHash;
     }
 
+    struct Result {
+        uint32 code;
+        int64 gasWanted;
+        int64 gasUsed;
+        bytes data;
+        uint32 index;
+        bytes32[] path;
+    }
+
+    /// @dev The last three fields are the inputs of the certifying block's `metadataHash`.
+    struct Execution {
+        uint64 appHeight;
+        uint64 height;
+        uint32 transactionCount;
+        bytes32 resultsRoot;
+        bytes appHash;
+        bytes32 protocolHash;
+        bytes32 nextEpochHash;
+        bytes32[] executionHashes;
+    }
+
     error InvalidGroupKey();
     error InvalidSignature();
     error InvalidAuditPath();
+    error InvalidExecution();
+    /// @notice The proof is valid, and shows a failure. The same payload may have succeeded with another expiry.
+    error ExecutionFailed(uint32 code);
     /// @notice The call had too little gas to decide. It says nothing about the arguments.
     error InsufficientGas();
     error PrecompileFailed(address precompile);
@@ -93,9 +117,52 @@ contract TiercertVerifier {
         uint32 index,
         bytes32[] calldata path
     ) external view returns (bytes32 id) {
-        id = sha256(abi.encodePacked("tiercert/v1/transaction", expiresAtMs, payload));
+        id = computeTransactionId(payload, expiresAtMs);
         if (computeRoot(id, index, header.transactionCount, path) != header.transactionsRoot) revert InvalidAuditPath();
         verifyFinality(header, signature);
+    }
+
+    /// @notice Returns the id of a transaction that has executed with code 0, and reverts for any other.
+    /// @dev Anyone can resend a payload with another expiry, so prevent replays by the payload's own nonce, not by the id.
+    /// @param header That of the block that certifies `execution`.
+    function verifySuccess(
+        Header calldata header,
+        bytes calldata signature,
+        bytes calldata payload,
+        uint64 expiresAtMs,
+        Result calldata result,
+        Execution calldata execution
+    ) external view returns (bytes32 id) {
+        id = computeTransactionId(payload, expiresAtMs);
+        checkResult(id, result, execution);
+        checkExecution(execution, header.metadataHash);
+        verifyFinality(header, signature);
+        if (result.code != 0) revert ExecutionFailed(result.code);
+    }
+
+    function checkResult(bytes32 id, Result calldata result, Execution calldata execution) private pure {
+        bytes memory numbers = abi.encodePacked(result.code, result.gasWanted, result.gasUsed);
+        bytes32 resultHash = sha256(bytes.concat("tiercert/v1/result", id, numbers, sha256(result.data)));
+        bytes32 root = computeRoot(resultHash, result.index, execution.transactionCount, result.path);
+        if (root != execution.resultsRoot) revert InvalidAuditPath();
+    }
+
+    function checkExecution(Execution calldata execution, bytes32 metadataHash) private pure {
+        bytes32[] calldata hashes = execution.executionHashes;
+        bytes memory metadata =
+            abi.encodePacked("tiercert/v1/metadata", execution.protocolHash, execution.nextEpochHash, hashes);
+        if (sha256(metadata) != metadataHash) revert InvalidExecution();
+        bytes memory numbers = abi.encodePacked(execution.appHeight, execution.height, execution.transactionCount);
+        bytes32 executionHash =
+            sha256(bytes.concat("tiercert/v1/execution", numbers, execution.resultsRoot, sha256(execution.appHash)));
+        for (uint256 index = 0; index < hashes.length; index++) {
+            if (hashes[index] == executionHash) return;
+        }
+        revert InvalidExecution();
+    }
+
+    function computeTransactionId(bytes calldata payload, uint64 expiresAtMs) private pure returns (bytes32) {
+        return sha256(abi.encodePacked("tiercert/v1/transaction", expiresAtMs, payload));
     }
 
     function computeBlockHash(Header calldata header) private pure returns (bytes32) {

@@ -1,17 +1,20 @@
 // A client that trusts the genesis and no endpoint. A faulty endpoint costs time, never a wrong answer.
 
+import { ApplicationReader } from "./application.js";
 import {
   computeBlockHash,
   computeTransactionId,
   encodeInteger,
   normalizeHash,
   normalizeHeader,
+  normalizeHex,
 } from "./encoding.js";
 import { type FailoverListener, isPruned, type Served } from "./endpoints.js";
 import { type FollowOptions, followChain } from "./follow.js";
 import { Progress } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
 import { Reader } from "./reader.js";
+import { ExecutionFailedError, SUCCESS_CODE } from "./result.js";
 import { submitTransaction } from "./submit.js";
 import type { TimeoutOptions } from "./timing.js";
 import type {
@@ -20,6 +23,9 @@ import type {
   Genesis,
   Level,
   Outcome,
+  Query,
+  QueryResponse,
+  ResultProof,
   Status,
   Transaction,
   TransactionProof,
@@ -63,6 +69,59 @@ export class Client {
     timeoutMs?: number,
   ): Promise<Served<TransactionProof>> {
     return submitTransaction(this.#reader, transaction, level, timeoutMs);
+  }
+
+  /**
+   * Returns the proof that the transaction has executed with code 0, certified by a block of `level` or higher. Any other
+   * code throws `ExecutionFailedError`. The other errors are those of `submit`.
+   */
+  async submitAndExecute(
+    transaction: Transaction,
+    level: Level = "full",
+    timeoutMs?: number,
+  ): Promise<Served<ResultProof>> {
+    this.#checkApplication();
+    const startMs = performance.now();
+    const { header } = (await this.submit(transaction, "preliminary", timeoutMs)).value.finality;
+    const remainingMs = timeoutMs && Math.max(1, timeoutMs - (performance.now() - startMs));
+    const served = await this.waitForResult(transaction, header.height, level, remainingMs);
+    if (served.value.code !== SUCCESS_CODE) throw new ExecutionFailedError(served.value);
+    return served;
+  }
+
+  /** Returns the verified result, with any code, of a transaction in the block at `height`. */
+  async waitForResult(
+    transaction: Transaction,
+    height: number,
+    level: Level = "full",
+    timeoutMs?: number,
+  ): Promise<Served<ResultProof>> {
+    this.#checkApplication();
+    const id = computeTransactionId(transaction);
+    return this.#reader.endpoints.retryAny(
+      (endpoint, signal) =>
+        new ApplicationReader(this.#reader, endpoint, signal).fetchResult(id, height, level),
+      timeoutMs,
+      { isPermanent: (errors) => errors.every(isPruned) },
+    );
+  }
+
+  /**
+   * Returns the application's answer. With `prove` and code 0, it has the verified `execution` of its `app_height`.
+   * The rest is the endpoint's claim until the caller has checked `proof_ops` against `execution.app_hash`.
+   */
+  async queryApplication({ path, data, app_height, prove = false }: Query): Promise<Served<QueryResponse>> {
+    this.#checkApplication();
+    const query = { path, data: normalizeHex("data", data), app_height, prove };
+    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+      new ApplicationReader(this.#reader, endpoint, signal).fetchQueryResponse(query),
+    );
+  }
+
+  #checkApplication(): void {
+    if (this.#reader.genesis.application == null && this.verifier.genesisCoverage !== "unchecked") {
+      throw new Error("the genesis has no application, so the chain has neither results nor queries");
+    }
   }
 
   /**

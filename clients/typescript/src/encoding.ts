@@ -3,7 +3,7 @@
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import type { Aggregate, Finality, Header, Transaction, TransactionProof } from "./types.js";
+import type { Aggregate, Finality, Header, MetadataHashes, Transaction, TransactionProof } from "./types.js";
 
 /** The data is malformed, or does not prove what it claims. */
 export class VerificationError extends Error {
@@ -57,6 +57,21 @@ export function computeBlockHash(header: Header): string {
   return bytesToHex(sha256(encoded));
 }
 
+export function computeMetadataHash({
+  protocol_hash,
+  next_epoch_hash,
+  execution_hashes,
+}: MetadataHashes): string {
+  check(Array.isArray(execution_hashes), "execution_hashes is not an array");
+  const preimage = encodeTagged(
+    "metadata",
+    decodeHex("protocol_hash", protocol_hash, 32),
+    decodeHex("next_epoch_hash", next_epoch_hash, 32),
+    ...execution_hashes.map((hash) => decodeHex("execution_hashes", hash, 32)),
+  );
+  return bytesToHex(sha256(preimage));
+}
+
 /** Returns `header` with only the fields that its hash covers, and with hashes in lowercase hex. */
 export function normalizeHeader(header: Header): Header {
   computeBlockHash(header);
@@ -69,12 +84,12 @@ export function normalizeHeader(header: Header): Header {
   };
 }
 
-function normalizeHex(text: string): string {
-  return bytesToHex(decodeHex("a certificate", text));
+export function normalizeHex(name: string, text: string): string {
+  return bytesToHex(decodeHex(name, text));
 }
 
 export function normalizeAggregate({ signers, signature }: Aggregate): Aggregate {
-  return { signers: normalizeHex(signers), signature: normalizeHex(signature) };
+  return { signers: normalizeHex("signers", signers), signature: normalizeHex("signature", signature) };
 }
 
 /** Returns a copy of a verified `finality` with only the fields that verification reads, in lowercase hex. */
@@ -85,7 +100,10 @@ export function normalizeFinality({ header, preliminary, full, saved }: Finality
     block_hash: computeBlockHash(header),
     preliminary: normalizeAggregate(preliminary),
     ...(full && {
-      full: { contributors: normalizeHex(full.contributors), signature: normalizeHex(full.signature) },
+      full: {
+        contributors: normalizeHex("contributors", full.contributors),
+        signature: normalizeHex("signature", full.signature),
+      },
     }),
     ...(saved && {
       saved: { ...(epoch !== header.epoch && { epoch }), height: saved.height, ...normalizeAggregate(saved) },
@@ -166,16 +184,29 @@ function matchesRoot(root: Uint8Array, header: Header): boolean {
   return bytesToHex(root) === normalizeHash("transactions_root", header.transactions_root);
 }
 
-export function checkProofId(proof: TransactionProof, id: string): void {
+export function checkProofId(proof: { id: string }, id: string): void {
   check(normalizeHash("id", proof?.id) === id, `the proof is not for transaction ${id}`);
 }
 
-/** The caller has verified `proof.finality`. */
-export function checkAuditPath({ id, index, path, finality: { header } }: TransactionProof): void {
-  check(Number.isInteger(index) && index >= 0 && index < header.transaction_count, "index is out of range");
+export function checkPath(
+  leaf: string,
+  { index, path }: { index: number; path: string[] },
+  { leafCount, rootName, root }: { leafCount: number; rootName: string; root: string },
+): void {
+  check(Number.isInteger(index) && index >= 0 && index < leafCount, "index is out of range");
   check(Array.isArray(path), "path is not an array");
-  const root = computeRootFromPath(id, index, header.transaction_count, path);
-  check(matchesRoot(root, header), "the audit path does not lead to transactions_root");
+  const actual = bytesToHex(computeRootFromPath(leaf, index, leafCount, path));
+  check(actual === normalizeHash(rootName, root), `the audit path does not lead to ${rootName}`);
+}
+
+/** The caller has verified `proof.finality`. */
+export function checkAuditPath(proof: TransactionProof): void {
+  const { transaction_count, transactions_root } = proof.finality.header;
+  checkPath(proof.id, proof, {
+    leafCount: transaction_count,
+    rootName: "transactions_root",
+    root: transactions_root,
+  });
 }
 
 /** Returns the ids, and `transactions` with only the verified fields and with payloads in lowercase hex. */

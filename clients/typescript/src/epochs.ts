@@ -40,9 +40,9 @@ export class EpochLoader {
 
   async #fetchNextEpoch(endpoint: Endpoint): Promise<void> {
     const epoch = this.verifier.latestEpoch + 1;
-    const proof: EpochProof = JSON.parse(
-      await endpoint.fetchText(`/v1/epochs/${epoch}`, { maxBytes: MAX_EPOCH_PROOF_BYTES }),
-    );
+    const proof = await endpoint.fetchJson<EpochProof>(`/v1/epochs/${epoch}`, {
+      maxBytes: MAX_EPOCH_PROOF_BYTES,
+    });
     check(proof?.epoch === epoch, `expected epoch ${epoch}, received epoch ${Number(proof?.epoch)}`);
     await this.verifier.loadKeys(epoch - 1);
     this.verifier.addEpoch(proof);

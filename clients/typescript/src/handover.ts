@@ -5,12 +5,14 @@ import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import {
   check,
   computeBlockHash,
+  computeMetadataHash,
   decodeHex,
   encodeInteger,
   encodeTagged,
   normalizeAggregate,
   normalizeFinality,
   normalizeHash,
+  normalizeHex,
 } from "./encoding.js";
 import type { EpochProof, ForcedHandover, RegularHandover } from "./types.js";
 
@@ -38,15 +40,9 @@ export function checkCommitment(
   proof: EpochProof,
   { protocol_hash, execution_hashes }: RegularHandover,
 ): void {
-  check(Array.isArray(execution_hashes), "execution_hashes is not an array");
-  const preimage = encodeTagged(
-    "metadata",
-    decodeHex("protocol_hash", protocol_hash, 32),
-    computeEpochHash(proof),
-    ...execution_hashes.map((hash) => decodeHex("execution_hashes", hash, 32)),
-  );
+  const hashes = { protocol_hash, next_epoch_hash: bytesToHex(computeEpochHash(proof)), execution_hashes };
   check(
-    bytesToHex(sha256(preimage)) === normalizeHash("metadata_hash", proof.finality.header.metadata_hash),
+    computeMetadataHash(hashes) === normalizeHash("metadata_hash", proof.finality.header.metadata_hash),
     "the metadata_hash of the last block does not commit to the next epoch",
   );
 }
@@ -70,12 +66,11 @@ export function encodeForceMessage(
 
 /** Returns a copy of a verified `proof` with only the fields that verification reads, in lowercase hex. */
 export function normalizeEpochProof(proof: EpochProof): EpochProof {
-  const normalizeKey = (key: string) => bytesToHex(decodeHex("a key", key));
   const { handover } = proof;
   return {
     epoch: proof.epoch,
-    group_key: normalizeKey(proof.group_key),
-    vote_keys: proof.vote_keys.map(normalizeKey),
+    group_key: normalizeHex("group_key", proof.group_key),
+    vote_keys: proof.vote_keys.map((key) => normalizeHex("vote_keys", key)),
     validator_data_hash: normalizeHash("validator_data_hash", proof.validator_data_hash),
     finality: normalizeFinality(proof.finality),
     handover:

@@ -190,7 +190,7 @@ export class Endpoint {
     return response;
   }
 
-  async fetchJson<T>(path: string, options: Omit<FetchOptions, "maxBytes"> = {}): Promise<T> {
+  async fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
     return JSON.parse(await this.fetchText(path, options));
   }
 

@@ -44,7 +44,7 @@ async function postTransaction(
   const { genesis, timing } = reader;
   const chainId = normalizeHash("chain_id", genesis.chain_id);
   const body = JSON.stringify({ payload, expires_at_ms, chain_id: chainId });
-  const path = `/v1/transactions?wait=${level}&timeout_ms=${Math.ceil(Math.min(timing.waitTimeoutMs, 2 ** 31))}`;
+  const path = `/v1/transactions?wait=${level}&timeout_ms=${timing.waitTimeoutMs}`;
   const options = { body, timeoutMs: timing.waitTimeoutMs, signal };
   try {
     return await endpoint.fetchJson(`${path}&chain_id=${chainId}`, options);

@@ -24,6 +24,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
   const extraFinalityMs =
     Math.max(0, genesis.block_interval_ms - DEFAULT_BLOCK_INTERVAL_MS) + 8 * extraDelayMs;
   const probeDelayMs = (options.probeDelayMs ?? 300) + extraConnectMs;
+  // The cap leaves time for other endpoints before the expiry.
+  const waitTimeoutMs = requestTimeoutMs + extraConnectMs + Math.min(extraFinalityMs / 4, 15_000);
   return {
     heartbeatTimeoutMs,
     requestTimeoutMs: requestTimeoutMs + extraConnectMs,
@@ -36,8 +38,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
     downloadHedgeMs: 2.5 * (requestTimeoutMs + extraConnectMs),
     streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
-    /** The wait for finality at one endpoint. The cap leaves time for other endpoints before the expiry. */
-    waitTimeoutMs: requestTimeoutMs + extraConnectMs + Math.min(extraFinalityMs / 4, 15_000),
+    /** The wait for finality at one endpoint, as a value of the parameter `timeout_ms`. */
+    waitTimeoutMs: Math.ceil(Math.min(waitTimeoutMs, 2 ** 31)),
     /** The default timeout of an operation with retries. It allows for two failed proposers. */
     operationTimeoutMs: 15_000 + 3 * extraFinalityMs,
     /** Validators accept 120 s. The remainder is for clock differences. */

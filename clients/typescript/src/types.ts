@@ -97,6 +97,63 @@ export interface TransactionProof {
   finality: Finality;
 }
 
+/** The inputs of a header's `metadata_hash`. */
+export interface MetadataHashes {
+  protocol_hash: string;
+  next_epoch_hash: string;
+  execution_hashes: string[];
+}
+
+/** The outcome of executing the block at `height` in the application. */
+export interface Execution {
+  app_height: number;
+  height: number;
+  transaction_count: number;
+  results_root: string;
+  app_hash: string;
+}
+
+/** `finality` is that of the later block that certifies the execution. */
+export interface ExecutionProof extends Execution, MetadataHashes {
+  finality: Finality;
+}
+
+/** Only code 0 is a success. Gas values are decimal strings. */
+export interface TransactionResult {
+  id: string;
+  code: number;
+  gas_wanted: string;
+  gas_used: string;
+  data: string;
+}
+
+export interface ResultProof extends TransactionResult {
+  index: number;
+  path: string[];
+  execution: ExecutionProof;
+  /** `{log, info, codespace, events}` as the endpoint has sent it. Nothing checks it, not even its type. */
+  unverified?: unknown;
+}
+
+/** The application defines `path` and `data`. The default `app_height` is the latest. */
+export interface Query {
+  path: string;
+  data: string;
+  app_height?: number;
+  prove?: boolean;
+}
+
+/** Only a check of `proof_ops` against `execution.app_hash` authenticates `key` and `value`. */
+export interface QueryResponse {
+  code: number;
+  log: string;
+  key: string;
+  value: string;
+  app_height: number;
+  proof_ops: { type: string; key: string; data: string }[];
+  execution?: ExecutionProof;
+}
+
 /** `never_included`: the block at `height` is past the expiry. `pending`: no block up to `height` holds it. */
 export type Outcome =
   ({ outcome: "included" } & TransactionProof) | { outcome: "never_included" | "pending"; height: number };

@@ -17,13 +17,16 @@ import {
 import { checkChainId, type GenesisCoverage } from "./genesis.js";
 import { checkCommitment, computeEpochHash, encodeForceMessage, normalizeEpochProof } from "./handover.js";
 import { decodeKey, decodeSignature, type Equation, type PublicKey, verifyEquations } from "./pairing.js";
+import { checkExecution, checkResult, ExecutionFailedError, SUCCESS_CODE } from "./result.js";
 import type {
   Aggregate,
   EpochProof,
+  ExecutionProof,
   Finality,
   Genesis,
   Header,
   Level,
+  ResultProof,
   SavedCertificate,
   Transaction,
   TransactionProof,
@@ -100,6 +103,21 @@ export class GroupVerifier {
     checkProofId(proof, id);
     const level = this.verifyFinality(proof.finality, least);
     checkAuditPath(proof);
+    return level;
+  }
+
+  /** Verifies that a final block certifies the execution, and so its `app_hash`. */
+  verifyExecution(proof: ExecutionProof, least: Level = "full"): Level {
+    const level = this.verifyFinality(proof?.finality, least);
+    checkExecution(proof);
+    return level;
+  }
+
+  /** Verifies that `transaction` has executed with code 0. A valid proof of another code throws `ExecutionFailedError`. */
+  verifySuccess(proof: ResultProof, transaction: Transaction, least: Level = "full"): Level {
+    const level = this.verifyFinality(proof?.execution?.finality, least);
+    const result = checkResult(proof, computeTransactionId(transaction));
+    if (result.code !== SUCCESS_CODE) throw new ExecutionFailedError(result);
     return level;
   }
 

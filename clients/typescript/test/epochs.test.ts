@@ -1,17 +1,8 @@
 // Following epochs, on the vectors that the Rust tests generate.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import * as fs from "node:fs";
 import type { RequestListener } from "node:http";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
 import {
   computeTransactionId,
   type EpochProof,
@@ -24,8 +15,9 @@ import {
   VerificationError,
   Verifier,
 } from "../src/index.js";
+import { startBridge } from "./support/bridge.js";
 import { deployContract } from "./support/contract.js";
-import { serveJson, serveRefusal, startEndpoints, startServer } from "./support/endpoints.js";
+import { serveJson, serveRefusal, startEndpoints } from "./support/endpoints.js";
 import { readRepositoryFile } from "./support/fixtures.js";
 
 interface EpochVectors {
@@ -176,24 +168,11 @@ test("a timeout ends the wait for a withheld epoch", async (context) => {
 });
 
 test("the bridge passes every handover, and exits at a pruned height", async (context) => {
-  const directory = fs.mkdtempSync(join(tmpdir(), "tiercert-bridge-"));
-  context.after(() => fs.rmSync(directory, { recursive: true }));
-  const [genesisPath, checkpointPath] = [join(directory, "genesis.json"), join(directory, "checkpoint.json")];
-  fs.writeFileSync(genesisPath, JSON.stringify(vectors.compact_genesis));
   let handler = serveChain();
-  const url = await startServer(context, (request, response) => handler(request, response));
-  const program = fileURLToPath(new URL("../examples/bridge/main.js", import.meta.url));
-  const options = ["--genesis", genesisPath, "--endpoint", url];
-  const bridge = spawn(
-    process.execPath,
-    [program, "run", bytesToHex(ed25519.keygen().publicKey), directory, ...options],
-    { stdio: "ignore", timeout: 50_000 },
+  const bridge = await startBridge(context, vectors.compact_genesis, (request, response) =>
+    handler(request, response),
   );
-  const exit = once(bridge, "exit");
-  const readHeight = () =>
-    fs.existsSync(checkpointPath) && JSON.parse(fs.readFileSync(checkpointPath, "utf8")).fromHeight;
-  while (readHeight() !== 13 && bridge.exitCode === null && !bridge.killed) await sleep(20);
-  assert.equal(readHeight(), 13);
+  await bridge.waitForCheckpoint(13);
   handler = serveJson({ error: { code: "pruned", message: "mock", earliest_height: 20 } }, 410);
-  assert.equal((await exit)[0], 1);
+  assert.equal(await bridge.exitCode, 1);
 });

@@ -34,9 +34,10 @@ pub mod testing;
 pub use cache::{CachingVerifier, ProofError};
 #[cfg(feature = "http")]
 pub use http::*;
-pub use tiercert_crypto::{GroupVerifier, Verifier, VerifyError};
+pub use tiercert_crypto::{GroupVerifier, ResultVerifier, Verifier, VerifyError};
 pub use tiercert_types::{
-    Epoch, EpochProof, Finality, Genesis, GenesisCoverage, Hash, Header, Level, Transaction, TransactionProof,
+    Epoch, EpochProof, ExecutionProof, Finality, Genesis, GenesisCoverage, Hash, Header, Level, Query,
+    QueryResponse, ResultProof, SUCCESS_CODE, Transaction, TransactionProof,
 };
 
 /// The position of a block in the chain. The first block has height 1.

@@ -1,5 +1,7 @@
 //! Mock endpoints on loopback that serve a really certified chain, honestly or not.
 
+mod chain;
+
 use std::{
     collections::HashMap,
     convert::Infallible,
@@ -23,83 +25,16 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tiercert_crypto::testing::TestChain;
-use tiercert_types::{
-    Epoch, EpochProof, EpochStart, FinalBlock, Finality, Genesis, Hash, Level, Slot, Transaction,
-    TransactionProof, merkle,
-};
+use tiercert_types::{Hash, Level, Transaction};
 use tokio::{sync::oneshot, time::sleep};
 
+pub use self::chain::{
+    GENESIS_TIME_MS, MockChain, MockEpoch, build_application_chain, build_chain, build_epoch_chain,
+    build_transaction,
+};
 use crate::Height;
 
-/// Far in the future, so that no block is overdue, whatever the date of the test.
-pub const GENESIS_TIME_MS: u64 = 8_000_000_000_000;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-
-pub struct MockEpoch {
-    pub keys: TestChain,
-    pub proof: EpochProof,
-}
-
-pub struct MockChain {
-    pub keys: TestChain,
-    /// From epoch 1.
-    pub epochs: Vec<MockEpoch>,
-    blocks: Vec<(FinalBlock, Finality)>,
-}
-
-impl MockChain {
-    /// Certifies one block for each `(slot, transactions)`, from height 1.
-    pub fn new(keys: TestChain, contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>) -> Arc<Self> {
-        Self::with_genesis(keys, |genesis| genesis.genesis_time_ms = GENESIS_TIME_MS, contents)
-    }
-
-    /// Returns a chain with the same slots and transactions, and the genesis that `edit` makes of this one.
-    pub fn edit_genesis(&self, edit: impl FnOnce(&mut Genesis)) -> Arc<Self> {
-        let blocks = self.blocks.iter().map(|(FinalBlock { block, .. }, _)| block);
-        Self::with_genesis(
-            self.keys.clone(),
-            edit,
-            blocks.map(|block| (block.header.slot, block.get_transactions())),
-        )
-    }
-
-    fn with_genesis(
-        mut keys: TestChain,
-        edit: impl FnOnce(&mut Genesis),
-        contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>,
-    ) -> Arc<Self> {
-        keys.edit_genesis(edit);
-        let mut blocks: Vec<(FinalBlock, Finality)> = Vec::new();
-        for (slot, transactions) in contents {
-            let block = keys.build_final_block(blocks.last().map(|(block, _)| block), slot, &transactions);
-            let finality = keys.build_finality(&block);
-            blocks.push((block, finality));
-        }
-        Arc::new(Self { keys, epochs: Vec::new(), blocks })
-    }
-
-    /// Returns the finality object of `height`, at exactly `level`.
-    pub fn get_finality(&self, height: Height, level: Level) -> Finality {
-        let mut finality = self.blocks[height as usize - 1].1.clone();
-        finality.full.take_if(|_| level < Level::Full);
-        finality.saved.take_if(|_| level < Level::Saved);
-        finality
-    }
-
-    pub fn get_transactions(&self, height: Height) -> Vec<Transaction> {
-        self.blocks[height as usize - 1].0.block.get_transactions()
-    }
-
-    pub fn find_proof(&self, id: &Hash, level: Level) -> Option<TransactionProof> {
-        self.blocks.iter().find_map(|(FinalBlock { block, .. }, _)| {
-            let index = block.transaction_ids.iter().position(|candidate| candidate == id)?;
-            let path = merkle::Tree::new(&block.transaction_ids).get_path(index);
-            let finality = self.get_finality(block.header.height, level);
-            Some(TransactionProof { id: *id, index: index as u32, path, finality })
-        })
-    }
-}
 
 /// Edits the JSON of a response or event, given the request's path.
 pub type Tamper = Arc<dyn Fn(&str, &mut Value) + Send + Sync>;
@@ -285,6 +220,11 @@ async fn handle_request(
             json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
         }),
         (_, ["epochs", epoch]) => chain.epochs.get(epoch.parse::<usize>().unwrap() - 1).map(|epoch| json!(epoch.proof)),
+        (_, ["blocks", _, "results", id] | ["transactions", id, "result"]) => {
+            let proof = chain.results.iter().find(|proof| proof.result.id.to_string() == *id);
+            proof.filter(|proof| proof.execution.finality.header.height <= tip_height).map(|proof| json!(proof))
+        }
+        (_, ["query"]) => Some(json!(chain.answer_query(serde_json::from_slice(&body).unwrap()))),
         (_, ["genesis"]) => Some(json!(chain.keys.genesis)),
         (_, ["status"]) => Some(json!({
             "index": 0, "version": "mock", "state": "ready", "voting": true,
@@ -330,53 +270,4 @@ async fn build_event(state: Arc<MockState>, level: Level, height: Height) -> Opt
         tamper("/v1/finality/stream", &mut value);
     }
     Some((format!("id: {height}\r\ndata: {value}\r\n\r\n"), height + 1))
-}
-
-/// Returns a chain of 4 validators and `block_count` blocks, in consecutive slots. Block `h` holds the
-/// transactions `build_transaction(h, 0..3)`.
-pub fn build_chain(block_count: Height) -> Arc<MockChain> {
-    let build_content = |height| (height, (0..3).map(|index| build_transaction(height, index)).collect());
-    MockChain::new(TestChain::new(4, 1), (1..=block_count).map(build_content))
-}
-
-/// Returns a chain of four epochs with three blocks each. Epoch 1 grows the set from 4 to 7, a forced handover starts
-/// epoch 2, and epoch 3 has a new group key. Block `h` holds `build_transaction(h, 0)`. The saved certificate of an
-/// epoch's last block is of the next epoch.
-pub fn build_epoch_chain() -> Arc<MockChain> {
-    const FORCED_EPOCH: Epoch = Epoch(2);
-    let mut first = TestChain::new(4, 1);
-    first.edit_genesis(|genesis| genesis.genesis_time_ms = GENESIS_TIME_MS);
-    let grown = first.create_successor(7);
-    let mut forced = grown.clone();
-    forced.epoch = FORCED_EPOCH;
-    let key_sets = [&first, &grown, &forced, &forced.create_successor_with_new_key(4)];
-    let mut chain = MockChain { keys: first.clone(), epochs: Vec::new(), blocks: Vec::new() };
-    for height in 1..=12 {
-        let (keys, transactions) = (key_sets[(height as usize - 1) / 3], [build_transaction(height, 0)]);
-        let next = key_sets.get(height as usize / 3).filter(|next| next.epoch != keys.epoch);
-        let parent = chain.blocks.last().map(|(block, _)| block);
-        let block = match next.filter(|next| next.epoch != FORCED_EPOCH) {
-            Some(next) => keys.build_last_block(parent, height, &transactions, next),
-            None => keys.build_final_block(parent, height, &transactions),
-        };
-        let mut finality = keys.build_finality(&block);
-        if let Some(&next) = next {
-            let start = match next.epoch {
-                FORCED_EPOCH => keys.force_handover(&block, next, keys.genesis.threshold),
-                _ => EpochStart::new(next.get_epoch_info(), &block),
-            };
-            finality.saved = Some(next.certify_saved(finality.header.get_height()));
-            chain.epochs.push(MockEpoch { keys: next.clone(), proof: start.to_proof() });
-        }
-        chain.blocks.push((block, finality));
-    }
-    Arc::new(chain)
-}
-
-/// Returns a transaction that expires 1 s after the time of `slot` in a [`MockChain`].
-pub fn build_transaction(slot: Slot, index: u32) -> Transaction {
-    Transaction {
-        payload: format!("payment {slot}.{index}").into(),
-        expires_at_ms: GENESIS_TIME_MS + 500 * slot + 1000,
-    }
 }

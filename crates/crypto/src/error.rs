@@ -1,6 +1,6 @@
 //! The errors of key setup and of proof verification.
 
-use tiercert_types::Level;
+use tiercert_types::{Level, ResultProofError};
 
 /// An invalid genesis, roster or secret.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,4 +60,8 @@ pub enum VerifyError {
     SavedRequiresGenesis,
     #[error("the audit path does not prove the transaction id at index {0} under transactions_root")]
     InvalidAuditPath(u32),
+    #[error(transparent)]
+    InvalidResult(#[from] ResultProofError),
+    #[error("the transaction has failed with code {0}")]
+    ExecutionFailed(u32),
 }

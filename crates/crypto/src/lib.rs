@@ -38,4 +38,4 @@ pub use possession::{find_invalid_keys, verify_possession};
 pub use scheme::{Aggregation, CheckMethod, CheckedShare, Claim, Hint, Scheme, Share};
 pub use secret::{ShareSecret, TransportSecret, VoteSecret, ceremony};
 pub use tiercert_types::rules::MAX_SHARE_WIDTH;
-pub use verifier::{GroupVerifier, Verifier};
+pub use verifier::{GroupVerifier, ResultVerifier, Verifier};

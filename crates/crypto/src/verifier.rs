@@ -2,6 +2,7 @@
 
 mod epochs;
 mod handover;
+mod results;
 
 use blstrs::G2Affine;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use tiercert_types::{
 };
 
 use self::epochs::{EpochTable, KnownEpoch};
+pub use self::results::ResultVerifier;
 use crate::{
     Claim, Error, VerifyError,
     curve::{decode_key, decode_signature},

@@ -20,6 +20,7 @@ pub mod merkle;
 mod nonce;
 #[cfg(feature = "openapi")]
 mod openapi;
+mod query;
 mod record;
 pub mod replication;
 mod result;
@@ -52,6 +53,7 @@ pub use genesis::{
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use nonce::{NoncePath, NonceTree};
+pub use query::{ProofOperation, Query, QueryResponse};
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use result::{
     ApplicationEvent, EventAttribute, ExecutionProof, MAX_APP_HASH_BYTES, ResultProof, ResultProofError,

@@ -27,7 +27,8 @@ async function readText(path: string, maxBytes: number): Promise<string> {
   return new TextDecoder().decode(bytes);
 }
 
-async function runBridge(client: Client, chainId: string, custodianKey: string, directory: string) {
+async function runBridge(client: Client, genesis: Genesis, custodianKey: string, directory: string) {
+  const chainId = genesis.chain_id;
   const publicKey = hexToBytes(custodianKey);
   if (!isValidCustodianKey(publicKey)) throw new Error("PUBLIC_KEY is not an Ed25519 public key");
   await prepareUpgrade(client, directory);
@@ -44,9 +45,16 @@ async function runBridge(client: Client, chainId: string, custodianKey: string, 
   })) {
     const { height, transaction_count } = block.header;
     const transactions = transaction_count > 0 ? (await client.getTransactions(block, Infinity)).value : [];
-    for (const { payload } of transactions) {
-      const transfer = parseTransfer(payload, chainId, publicKey);
-      if (transfer && state.releaseTransfer(transfer, height)) {
+    for (const transaction of transactions) {
+      const transfer = parseTransfer(transaction.payload, chainId, publicKey);
+      if (!transfer) continue;
+      // An application may reject a transfer that a block includes.
+      if (
+        genesis.application &&
+        (await client.waitForResult(transaction, height, "saved", Infinity)).value.code !== 0
+      )
+        continue;
+      if (state.releaseTransfer(transfer, height)) {
         console.log(JSON.stringify({ released: transfer, height, endpoint }));
       }
     }
@@ -70,13 +78,16 @@ async function runCommand(): Promise<void> {
   const client = new Client(genesis, values.endpoint, {
     onFailover: (endpoint, error) => console.error(`leaving ${endpoint}: ${error}`),
   });
-  if (command === "run" && rest[0]) return runBridge(client, genesis.chain_id, key, rest[0]);
+  if (command === "run" && rest[0]) return runBridge(client, genesis, key, rest[0]);
   if (command !== "send" || rest.length !== 3) throw new Error(USAGE);
   const transfer = { nonce: Number(rest[0]), recipient: String(rest[1]), amount: Number(rest[2]) };
   const secretKey = hexToBytes((await readText(key, MAX_SECRET_BYTES)).trim());
   const payload = signTransfer(transfer, genesis.chain_id, secretKey);
-  const proof = await client.submit(client.createTransaction(payload), "saved");
-  console.log(`saved at height ${proof.value.finality.header.height}`);
+  const transaction = client.createTransaction(payload);
+  const height = genesis.application
+    ? (await client.submitAndExecute(transaction, "saved")).value.execution.height
+    : (await client.submit(transaction, "saved")).value.finality.header.height;
+  console.log(`saved at height ${height}`);
 }
 
 await runCommand().catch((error) => {

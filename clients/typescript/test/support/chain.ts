@@ -4,9 +4,10 @@ import type { RequestListener } from "node:http";
 import { json } from "node:stream/consumers";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { computeRoot, encodeCommitMessage } from "../../src/encoding.js";
+import { computeRoot, encodeCommitMessage, encodeStoreMessage } from "../../src/encoding.js";
 import { computeChainId } from "../../src/genesis.js";
 import {
+  type Aggregate,
   computeBlockHash,
   computeTransactionId,
   type Finality,
@@ -66,17 +67,31 @@ export class MockChain {
     return this.#finalities[height];
   }
 
+  getSavedFinality(height: number): Finality {
+    const message = encodeStoreMessage(hexToBytes(this.genesis.chain_id), 0, height);
+    return { ...this.getFinality(height), saved: { height, ...this.#signAggregate(message) } };
+  }
+
+  #signAggregate(message: Uint8Array): Aggregate {
+    const count = this.genesis.validators.length;
+    const secret = BigInt((count * (count + 1)) / 2);
+    return {
+      signers: "ff".repeat(count / 8),
+      signature: shortSignatures.hash(message, VOTE_DST).multiplyUnsafe(secret).toHex(),
+    };
+  }
+
   #certifyHeader(header: Header): Finality {
     const message = encodeCommitMessage(hexToBytes(this.genesis.chain_id), header);
-    const sign = (dst: string, secret: number) =>
-      shortSignatures.hash(message, dst).multiplyUnsafe(BigInt(secret)).toHex();
-    const count = this.genesis.validators.length;
-    const signers = "ff".repeat(count / 8);
+    const preliminary = this.#signAggregate(message);
     return {
       header,
       block_hash: computeBlockHash(header),
-      preliminary: { signers, signature: sign(VOTE_DST, (count * (count + 1)) / 2) },
-      full: { contributors: signers, signature: sign(GROUP_DST, 1) },
+      preliminary,
+      full: {
+        contributors: preliminary.signers,
+        signature: shortSignatures.hash(message, GROUP_DST).toHex(),
+      },
     };
   }
 }

@@ -104,7 +104,7 @@ impl ConnectionArguments {
 #[group(id = "payload_source", multiple = false)]
 pub struct PayloadArguments {
     /// The transaction's payload, as hex.
-    #[arg(long, value_name = "HEX", value_parser = parse_payload)]
+    #[arg(long, value_name = "HEX", value_parser = parse_hex)]
     payload: Option<Bytes>,
     /// The payload, as UTF-8 text.
     #[arg(long)]
@@ -114,7 +114,7 @@ pub struct PayloadArguments {
     payload_file: Option<PathBuf>,
 }
 
-fn parse_payload(text: &str) -> Result<Bytes, String> {
+pub fn parse_hex(text: &str) -> Result<Bytes, String> {
     const_hex::decode(text).map(Bytes::from).map_err(|error| format!("{error}; use --text for text"))
 }
 

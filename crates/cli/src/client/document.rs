@@ -5,7 +5,7 @@ use std::{cmp::Reverse, path::Path, sync::Arc};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, value::RawValue};
-use tiercert_client::{EpochProof, MAX_BLOCK_JSON_BYTES, Transaction};
+use tiercert_client::{Client, EpochProof, Finality, MAX_BLOCK_JSON_BYTES, Transaction};
 
 use super::arguments::read_input;
 
@@ -18,6 +18,8 @@ const MAX_INPUT_BYTES: usize = MAX_BLOCK_JSON_BYTES.next_multiple_of(1 << 20);
 pub enum Proof {
     Finality(String),
     Transaction(String),
+    Execution(String),
+    Result(String),
 }
 
 pub struct Document {
@@ -34,6 +36,15 @@ pub struct WithEpochs<T> {
     pub proof: T,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub epochs: Vec<Arc<EpochProof>>,
+}
+
+impl<T> WithEpochs<T> {
+    /// `finality` is the object within `proof`, which `client` has verified.
+    pub fn new(client: &Client, proof: T, finality: Option<&Finality>) -> Self {
+        let epochs =
+            finality.map(|finality| client.get_verifier().get_epoch_proofs(finality.get_latest_epoch()));
+        Self { proof, epochs: epochs.unwrap_or_default() }
+    }
 }
 
 /// Reads a sequence of responses of `GET /v1/epochs/{epoch}`.
@@ -104,11 +115,19 @@ impl Document {
             proof_text.replace_range(start..start + field.len(), "null");
         }
         let value: Value = serde_json::from_str(&proof_text).context("invalid JSON")?;
-        let proof = match (value.get("header"), value.get("finality")) {
-            (Some(_), None) => Proof::Finality(proof_text),
-            (None, Some(_)) => Proof::Transaction(proof_text),
+        let has_field = |name| value.get(name).is_some();
+        ensure!(
+            !has_field("proof_ops"),
+            "only the application's own verifier can check the proof_ops of a query response"
+        );
+        let proof = match ["header", "finality", "execution"].map(has_field) {
+            [true, false, false] => Proof::Finality(proof_text),
+            [false, true, false] if has_field("app_hash") => Proof::Execution(proof_text),
+            [false, true, false] => Proof::Transaction(proof_text),
+            [false, false, true] => Proof::Result(proof_text),
             _ => bail!(
-                "expected a finality object (with \"header\") or a transaction proof (with \"finality\")"
+                "expected a finality object (with \"header\"), a transaction or execution proof (with \"finality\"), \
+                 or a result proof (with \"execution\")"
             ),
         };
         Ok(Self { proof, transactions, epochs })

@@ -1,9 +1,10 @@
-//! The client commands: `submit`, `watch`, `outcome`, `status`, `verify` and `compact-genesis`.
+//! The client commands: `submit`, `watch`, `outcome`, `query`, `status`, `verify` and `compact-genesis`.
 
 mod arguments;
 mod compact_genesis;
 mod document;
 mod outcome;
+mod query;
 mod status;
 mod submit;
 mod verify;
@@ -19,9 +20,11 @@ pub enum ClientCommand {
     Watch(watch::Arguments),
     /// Prove whether a transaction is included, never_included or pending.
     Outcome(outcome::Arguments),
+    /// Read the application's state.
+    Query(query::Arguments),
     /// Show what a validator reports about itself, unverified.
     Status(status::Arguments),
-    /// Verify a finality object or a transaction proof offline.
+    /// Verify a finality object, or the proof of a transaction or its result, offline.
     Verify(verify::Arguments),
     /// Print the small genesis for wallets, from a file or from an endpoint.
     CompactGenesis(compact_genesis::Arguments),
@@ -34,6 +37,7 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
             ClientCommand::Submit(arguments) => submit::run_command(arguments).await,
             ClientCommand::Watch(arguments) => watch::run_command(arguments).await,
             ClientCommand::Outcome(arguments) => outcome::run_command(arguments).await,
+            ClientCommand::Query(arguments) => query::run_command(arguments).await,
             ClientCommand::Status(arguments) => status::run_command(arguments).await,
             ClientCommand::Verify(arguments) => verify::run_command(arguments).await,
             ClientCommand::CompactGenesis(arguments) => compact_genesis::run_command(arguments).await,

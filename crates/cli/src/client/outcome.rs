@@ -41,13 +41,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let outcome = client.get_outcome(&id, arguments.expires_at_ms, arguments.level).await?;
     if arguments.json {
-        let epochs = match &outcome {
-            Outcome::Included { proof } => {
-                client.get_verifier().get_epoch_proofs(proof.finality.get_latest_epoch())
-            }
-            _ => Vec::new(),
-        };
-        return print_json(&WithEpochs { proof: outcome, epochs });
+        let finality = if let Outcome::Included { proof } = &outcome { Some(&proof.finality) } else { None };
+        return print_json(&WithEpochs::new(&client, &outcome, finality));
     }
     print_line(match outcome {
         Outcome::Included { proof } => {

@@ -5,11 +5,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
 use serde_json::json;
-use tiercert_client::{Error, Level, TransactionProof, create_transaction};
+use tiercert_client::{Client, Error, Level, ResultProof, SUCCESS_CODE, Served, create_transaction};
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 
 use super::{
@@ -36,8 +36,11 @@ pub struct Arguments {
     /// The level to wait for: preliminary, full or saved.
     #[arg(long, visible_alias = "wait", default_value_t)]
     level: Level,
+    /// Wait for the application's certified result, and exit with status 1 unless its code is 0.
+    #[arg(long)]
+    result: bool,
     /// Return once a validator has accepted the transaction, which promises nothing durable.
-    #[arg(long, conflicts_with_all = ["level", "timeout_ms"])]
+    #[arg(long, conflicts_with_all = ["level", "timeout_ms", "result"])]
     no_wait: bool,
     /// How long to wait for the proof, retries included. The default is 10000, or more on a slow chain, and lets
     /// the search for an old transaction finish.
@@ -51,9 +54,9 @@ pub struct Arguments {
 }
 
 #[derive(Serialize)]
-struct Output<'a> {
+struct Output<'a, T> {
     #[serde(flatten)]
-    proof: &'a TransactionProof,
+    proof: &'a T,
     expires_at_ms: u64,
     endpoint: &'a str,
 }
@@ -83,6 +86,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Error::NeverIncluded { .. } => {
             anyhow!("{error}\nThat is verified, so it is safe to submit with a new expiry")
         }
+        Error::NoApplication => anyhow!("{error}\nThe transaction was not sent"),
         _ => anyhow!(
             "{error}\nThis does not prove that the transaction was left out. Run `tiercert outcome` with \
              --id {id} --expires-at-ms {expires_at_ms}"
@@ -99,13 +103,51 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         };
     }
     let timeout = arguments.timeout_ms.map(Duration::from_millis);
+    if arguments.result {
+        let served = match client.submit_and_execute(&transaction, arguments.level, timeout).await {
+            Err(Error::ExecutionFailed { proof, endpoint_index }) => Served { value: *proof, endpoint_index },
+            result => result.map_err(describe_failure)?,
+        };
+        let endpoint = client.get_endpoints().get_url(served.endpoint_index);
+        return report_result(&client, Output { proof: &served.value, expires_at_ms, endpoint }, &arguments);
+    }
     let served =
         client.submit_and_wait(&transaction, arguments.level, timeout).await.map_err(describe_failure)?;
     let (proof, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
     if arguments.json {
-        let epochs = client.get_verifier().get_epoch_proofs(proof.finality.get_latest_epoch());
-        return print_json(&WithEpochs { proof: Output { proof, expires_at_ms, endpoint }, epochs });
+        let output = Output { proof, expires_at_ms, endpoint };
+        return print_json(&WithEpochs::new(&client, output, Some(&proof.finality)));
     }
     let height = proof.finality.header.height;
     print_line(format!("{} at height {height}, index {}, served by {endpoint}", arguments.level, proof.index))
+}
+
+/// Prints the result, and fails unless its code is 0, even if standard output is closed.
+fn report_result(
+    client: &Client,
+    output: Output<'_, ResultProof>,
+    arguments: &Arguments,
+) -> anyhow::Result<()> {
+    let ResultProof { result, index, execution, .. } = output.proof;
+    let printed = if arguments.json {
+        print_json(&WithEpochs::new(client, output, Some(&execution.finality)))
+    } else {
+        print_line(format!(
+            "code {}\ngas_used {}\ndata {}\nexecuted at height {}, index {index}; the result is {} at height {}, served by {}",
+            result.code,
+            result.gas_used,
+            const_hex::encode(&result.data),
+            execution.height,
+            arguments.level,
+            execution.finality.header.height,
+            output.endpoint,
+        ))
+    };
+    ensure!(
+        result.code == SUCCESS_CODE,
+        "the transaction has failed with code {}; its unverified log is {:?}",
+        result.code,
+        result.unverified.log
+    );
+    printed
 }

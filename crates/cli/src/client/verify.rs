@@ -7,8 +7,8 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_client::{
-    Client, EpochProof, Finality, GroupVerifier, Hash, Height, Level, Options, TransactionProof,
-    VerifiedBlock, Verifier, VerifyError,
+    Client, EpochProof, ExecutionProof, Finality, GroupVerifier, Hash, Height, Level, Options, ResultProof,
+    SUCCESS_CODE, TransactionProof, VerifiedBlock, Verifier, VerifyError,
 };
 use tiercert_types::{PublicKey, compute_transaction_id};
 
@@ -26,8 +26,8 @@ use crate::{
 #[command(mut_arg("genesis", |argument| argument.required_unless_present_any(["group_key", "cluster"])))]
 #[command(mut_arg("endpoints", |argument| argument.required_unless_present("proof")))]
 pub struct Arguments {
-    /// A finality object or a transaction proof, or "-" for standard input. The limit is 1 MiB, or 81 MiB
-    /// with the "transactions" of `watch`.
+    /// A finality object, the proof of a transaction, a result or an execution, or "-" for standard input.
+    /// The limit is 1 MiB, or 81 MiB with "transactions" and "epochs".
     #[arg(value_name = "PROOF.json")]
     proof: PathBuf,
     /// Responses of GET /v1/epochs/EPOCH, for a proof that does not include the handovers up to its epoch.
@@ -49,6 +49,9 @@ pub struct Arguments {
     /// With a payload, requires the proof to be for exactly that transaction.
     #[arg(long, value_name = "MS", requires = "payload_source")]
     expires_at_ms: Option<u64>,
+    /// Accept only a result proof with code 0. A transaction that is merely included may have failed.
+    #[arg(long)]
+    result: bool,
     /// Print the verdict as JSON, also for an invalid proof.
     #[arg(long)]
     json: bool,
@@ -118,20 +121,28 @@ impl TrustRoot {
 
 #[derive(Serialize)]
 struct Verdict {
+    /// False for a failed transaction, so that no reader of this field takes that for a success.
     valid: bool,
     level: Level,
     height: Height,
     block_hash: Hash,
     #[serde(skip_serializing_if = "Option::is_none")]
     id: Option<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<u32>,
 }
 
 async fn verify_document(
     document: Document,
     root: &TrustRoot,
-    least: Level,
+    arguments: &Arguments,
     expected_id: Option<Hash>,
 ) -> anyhow::Result<Verdict> {
+    ensure!(
+        !arguments.result || matches!(document.proof, Proof::Result(_)),
+        "--result requires a result proof"
+    );
+    let (least, mut code) = (arguments.level, None);
     let (level, finality, id) = match document.proof {
         Proof::Finality(text) => {
             ensure!(
@@ -150,12 +161,28 @@ async fn verify_document(
             root.add_epochs(document.epochs, &proof.finality).await?;
             (root.verify_transaction(&proof, least)?, proof.finality, Some(proof.id))
         }
+        Proof::Execution(text) => {
+            ensure!(expected_id.is_none(), "a payload was given, but an execution proves no transaction");
+            let proof: ExecutionProof = serde_json::from_str(&text)?;
+            proof.check_hashes()?;
+            root.add_epochs(document.epochs, &proof.finality).await?;
+            (root.verify_finality(&proof.finality, least)?, proof.finality, None)
+        }
+        Proof::Result(text) => {
+            let proof: ResultProof = serde_json::from_str(&text)?;
+            proof.check_hashes(&expected_id.unwrap_or(proof.result.id))?;
+            let finality = proof.execution.finality;
+            code = Some(proof.result.code);
+            root.add_epochs(document.epochs, &finality).await?;
+            (root.verify_finality(&finality, least)?, finality, Some(proof.result.id))
+        }
     };
     if let Some(transactions) = document.transactions {
         VerifiedBlock::new(finality.header.clone(), transactions)
             .context("the transactions do not match the header")?;
     }
-    Ok(Verdict { valid: true, level, height: finality.header.height, block_hash: finality.block_hash, id })
+    let valid = code.is_none_or(|code| code == SUCCESS_CODE);
+    Ok(Verdict { valid, level, height: finality.header.height, block_hash: finality.block_hash, id, code })
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -166,10 +193,20 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     for path in &arguments.epochs {
         document.epochs.extend(read_epoch_proofs(path).map_err(BadInput::wrap)?);
     }
-    match verify_document(document, &root, arguments.level, expected_id).await {
+    match verify_document(document, &root, &arguments, expected_id).await {
+        Ok(verdict @ Verdict { valid: false, code: Some(code), .. }) => {
+            if arguments.json {
+                let _ = print_json(&verdict);
+            }
+            bail!("the proof shows that the transaction has failed with code {code}")
+        }
         Ok(verdict) if arguments.json => print_json(&verdict),
-        Ok(Verdict { level, height, block_hash, id, .. }) => {
-            let prefix = id.map(|id| format!("transaction {id} in ")).unwrap_or_default();
+        Ok(Verdict { level, height, block_hash, id, code, .. }) => {
+            let prefix = match (id, code) {
+                (Some(id), Some(code)) => format!("transaction {id} has code {code}, certified by "),
+                (Some(id), None) => format!("transaction {id} in "),
+                (None, _) => String::new(),
+            };
             print_line(format!("valid at level {level}: {prefix}block {block_hash} at height {height}"))
         }
         Err(error) => {

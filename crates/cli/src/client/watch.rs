@@ -183,11 +183,8 @@ fn print_block_json(
     // The keys of 1,000 validators take 200 KB for each epoch, which is too much for every line.
     let epoch = finality.get_latest_epoch();
     let is_new_epoch = std::mem::replace(&mut subscription.printed_epoch, epoch) < epoch;
-    let epochs = if is_new_epoch { client.get_verifier().get_epoch_proofs(epoch) } else { Vec::new() };
-    print_json(&WithEpochs {
-        proof: Output { level: subscription.level, finality, transactions, endpoint },
-        epochs,
-    })
+    let output = Output { level: subscription.level, finality, transactions, endpoint };
+    print_json(&WithEpochs::new(client, output, is_new_epoch.then_some(finality)))
 }
 
 fn print_block_text(

@@ -5,6 +5,7 @@ mod genesis;
 mod input;
 mod live;
 mod mock;
+mod results;
 mod streams;
 mod verify;
 

@@ -3,7 +3,7 @@
 use std::{error::Error as _, iter};
 
 use serde::Deserialize;
-use tiercert_types::{Hash, MAX_PAYLOAD_BYTES};
+use tiercert_types::{Hash, MAX_PAYLOAD_BYTES, ResultProof};
 
 use crate::Height;
 
@@ -115,6 +115,11 @@ pub enum Error {
     /// Verified: no block holds the transaction, and none ever will. It is safe to submit it with a new expiry.
     #[error("never_included: no block holds the transaction, and its expiry passed before height {height}")]
     NeverIncluded { height: Height },
+    /// Verified: this id has executed with a code other than 0. The same payload may succeed with another expiry.
+    #[error("the transaction has failed with code {}", proof.result.code)]
+    ExecutionFailed { proof: Box<ResultProof>, endpoint_index: usize },
+    #[error("the genesis has no application, so the chain has neither results nor queries")]
+    NoApplication,
     /// The search found nothing, but an unchecked schedule may have selected the wrong blocks.
     #[error(
         "the transaction was not found, but its absence is unproved: the genesis has neither the share_keys nor the \

@@ -1,5 +1,6 @@
 //! The asynchronous client of the HTTP API. It needs a tokio runtime.
 
+mod application;
 mod block;
 mod client;
 mod clock;

@@ -146,6 +146,16 @@ impl Client {
         }
     }
 
+    /// The least hedge delay of a request that waits for a block.
+    pub(super) fn get_wait_hedge_delay(&self) -> Duration {
+        self.get_options().hedge_delay.saturating_add(self.endpoints.timing.get_extra_hedge_delay())
+    }
+
+    /// The timeout of a request that waits for a block.
+    pub(super) fn get_wait_timeout(&self) -> Duration {
+        self.endpoints.get_request_timeout().saturating_add(self.endpoints.timing.extra_finality)
+    }
+
     async fn submit_to_each(
         &self,
         transaction: &Transaction,
@@ -154,8 +164,7 @@ impl Client {
         report_failure: impl Fn(&Failure),
     ) -> Result<Served<TransactionProof>, Error> {
         let (id, report_failure) = (&compute_checked_id(transaction)?, &report_failure);
-        let min_delay =
-            self.get_options().hedge_delay.saturating_add(self.endpoints.timing.get_extra_hedge_delay());
+        let min_delay = self.get_wait_hedge_delay();
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
@@ -184,7 +193,7 @@ impl Client {
         let (chain_id, mut timeout) = (self.get_genesis().chain_id, self.endpoints.get_request_timeout());
         let mut parameters = vec![format!("chain_id={chain_id}")];
         if let Some(level) = wait_level {
-            timeout = timeout.saturating_add(self.endpoints.timing.extra_finality);
+            timeout = self.get_wait_timeout();
             parameters.push(format!("wait={level}&timeout_ms={}", timeout.as_millis().min(u64::MAX.into())));
         }
         let send_submission = |parameters: &[String]| {

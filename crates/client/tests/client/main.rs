@@ -13,6 +13,7 @@ mod liveness;
 mod outcome;
 mod pruning;
 mod requests;
+mod results;
 mod settings;
 
 use std::{env, fs, path::Path, sync::Arc, time::Duration};

@@ -1,0 +1,65 @@
+// Verified reads of results and queries from one endpoint.
+
+import { check, encodeInteger, normalizeHex } from "./encoding.js";
+import { type Endpoint, type FetchOptions, getErrorCode } from "./http.js";
+import type { Reader } from "./reader.js";
+import { checkExecution, checkResult, SUCCESS_CODE } from "./result.js";
+import type { Level, Query, QueryResponse, ResultProof } from "./types.js";
+
+/** The application chooses the size of a result's data and events, and of a query's value. */
+const MAX_APPLICATION_RESPONSE_BYTES = 1 << 20;
+
+export class ApplicationReader {
+  constructor(
+    private readonly reader: Reader,
+    private readonly endpoint: Endpoint,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  /** The lookup by height works at any age, and only the lookup by id can wait. */
+  async fetchResult(id: string, height: number, level: Level): Promise<ResultProof> {
+    const proof = await this.#fetchJson<ResultProof>(
+      `/v1/blocks/${height}/results/${id}?level=${level}`,
+    ).catch((error) => {
+      if (getErrorCode(error) !== "not_found") throw error;
+      return this.#fetchJson<ResultProof>(
+        `/v1/transactions/${id}/result?level=${level}&wait=true&timeout_ms=${this.reader.timing.waitTimeoutMs}`,
+      );
+    });
+    await this.reader.checkFinality(this.endpoint, proof?.execution?.finality, level, this.signal);
+    return checkResult(proof, id);
+  }
+
+  async fetchQueryResponse(query: Query): Promise<QueryResponse> {
+    const response = await this.#fetchJson<QueryResponse>("/v1/query", { body: JSON.stringify(query) });
+    encodeInteger("code", response?.code, 4);
+    encodeInteger("app_height", response.app_height, 8);
+    const { code, app_height, execution, proof_ops = [] } = response;
+    const isSuccess = code === SUCCESS_CODE;
+    check(execution || !(query.prove && isSuccess), "the execution proof is missing");
+    check(Array.isArray(proof_ops), "proof_ops is not an array");
+    for (const expected of [isSuccess ? query.app_height : undefined, execution?.app_height]) {
+      check(
+        (expected ?? app_height) === app_height,
+        `expected app_height ${Number(expected)}, received app_height ${app_height}`,
+      );
+    }
+    if (execution) await this.reader.checkFinality(this.endpoint, execution.finality, "full", this.signal);
+    return {
+      ...{ code, app_height, log: String(response.log) },
+      key: normalizeHex("key", response.key),
+      value: normalizeHex("value", response.value),
+      proof_ops: proof_ops.map((operation) => ({
+        type: String(operation?.type),
+        key: normalizeHex("proof_ops.key", operation?.key),
+        data: normalizeHex("proof_ops.data", operation.data),
+      })),
+      ...(execution && { execution: checkExecution(execution) }),
+    };
+  }
+
+  #fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
+    const limits = { maxBytes: MAX_APPLICATION_RESPONSE_BYTES, timeoutMs: this.reader.timing.waitTimeoutMs };
+    return this.endpoint.fetchJson(path, { ...options, ...limits, signal: this.signal });
+  }
+}
