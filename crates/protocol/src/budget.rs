@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Height, Statement, Transaction, ValidatorIndex, development::CombineMode};
 
-use crate::message::Message;
+use crate::message::{LaneMessage, Message};
 
 /// Each account has this percentage of one core.
 const CPU_PERCENTAGE: u64 = 10;
@@ -146,7 +146,10 @@ impl Budget {
             {
                 (1, height)
             }
-            FinalRequest { .. } | BlockRequest { .. } | StripeRequest { .. } => {
+            FinalRequest { .. }
+            | BlockRequest { .. }
+            | StripeRequest { .. }
+            | Lane(LaneMessage::StripeRequest { .. }) => {
                 return Some(Account::Transfers);
             }
             Progress(_)

@@ -161,7 +161,28 @@ impl StripeLayout {
             return (Self::new(body, 1, &stripes), stripes);
         }
 
-        let (parity_count, stripe_bytes) = (parity_count.min(region_size), body.len().div_ceil(data_count));
+        Self::encode_stripes(body, data_count, parity_count.min(region_size))
+    }
+
+    /// Likewise for a batch, which may fill the links. It has half as much parity as data, and few enough data stripes to give
+    /// each of `relay_count` relays the same number, since each message lists the hashes of all.
+    pub fn encode_batch(
+        body: &Bytes,
+        parameters: &Parameters,
+        relay_count: Option<usize>,
+    ) -> (Self, Vec<Bytes>) {
+        let max_count = choose_data_count(body.len(), parameters).min(MAX_DATA_STRIPE_COUNT);
+        if max_count == 1 {
+            return Self::encode(body, parameters, relay_count.unwrap_or(MAX_STRIPE_COUNT));
+        }
+        let min_count = max_count.div_ceil(3).max(MIN_STRIPE_COUNT);
+        let data_count = min_count.next_multiple_of(relay_count.unwrap_or(max_count)).min(max_count);
+        Self::encode_stripes(body, data_count, data_count.div_ceil(2))
+    }
+
+    /// Adds `parity_count` stripes to each segment.
+    fn encode_stripes(body: &Bytes, data_count: usize, parity_count: usize) -> (Self, Vec<Bytes>) {
+        let (width, stripe_bytes) = (data_count.min(MAX_DATA_STRIPE_COUNT), body.len().div_ceil(data_count));
         let mut stripes = Vec::from_iter((0..data_count).map(|index| cut_stripe(body, index, stripe_bytes)));
         let codec = build_codec(width, width + parity_count);
         let parity = Vec::from_iter(stripes.chunks(width).flat_map(|data| compute_parity(&codec, data)));

@@ -5,11 +5,15 @@ use std::sync::Arc;
 use tiercert_consensus::{Schedule, SlotSchedule};
 use tiercert_types::{Epoch, EpochInfo, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
 
-use crate::{identity::ChainIdentity, topology::Topology};
+use crate::{
+    identity::{ChainIdentity, DataPath},
+    topology::Topology,
+};
 
 pub struct Config {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
+    pub data_path: DataPath,
     pub epoch: Epoch,
     pub validator_count: usize,
     pub threshold: usize,
@@ -31,6 +35,7 @@ impl Config {
             schedule: Schedule::new(topology.proposer_order.clone(), validators.get_threshold(), view_ms),
             chain_id: chain.chain_id,
             slots: chain.slots,
+            data_path: chain.data_path,
             epoch: validators.epoch,
             validator_count: validators.members.len(),
             threshold: validators.get_threshold(),
@@ -96,7 +101,7 @@ impl Config {
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
         Arc::new(Self::new(
-            ChainIdentity { chain_id: Hash::default(), slots },
+            ChainIdentity { chain_id: Hash::default(), slots, data_path: DataPath::default() },
             &validators,
             ValidatorIndex(0),
         ))

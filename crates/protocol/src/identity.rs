@@ -8,11 +8,29 @@ use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Hash, ValidatorIndex
 
 use crate::message::FullProof;
 
+/// How transactions reach the voters. All validators of a chain must use the same one, so only the simulator selects
+/// another than the default. `journal/data-path-designs.md` compares them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DataPath {
+    /// The proposer sends the whole body, whose size follows estimates of the links and disks.
+    #[default]
+    Estimates,
+    /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
+    /// behind one slow link or disk. It is off because it refuses loads that fit, and serves only as the competitor of
+    /// `Lanes`: delete it when those become the default.
+    Feedback,
+    /// Each region sends batches ahead of the block, as fast as a quorum acknowledges them. That doubles the payload
+    /// of a limited link, and keeps the order of each client. It is off because it costs more CPU and misses limits of the
+    /// simulator's tests. Turn it on once they pass with `DATA_PATH=lanes`.
+    Lanes,
+}
+
 /// What stays the same in every epoch.
 #[derive(Clone, Copy, Debug)]
 pub struct ChainIdentity {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
+    pub data_path: DataPath,
 }
 
 /// This node as a member of one epoch.
@@ -39,6 +57,6 @@ impl From<&Genesis> for ChainIdentity {
     fn from(genesis: &Genesis) -> Self {
         let slots =
             SlotSchedule { origin_ms: genesis.genesis_time_ms, interval_ms: genesis.block_interval_ms };
-        Self { chain_id: genesis.chain_id, slots }
+        Self { chain_id: genesis.chain_id, slots, data_path: DataPath::default() }
     }
 }

@@ -15,6 +15,7 @@ use crate::{
     chain::Chain,
     config::Config,
     data::{Proposals, is_scheduled},
+    identity::DataPath,
     keys::Verifier,
     message::{
         BlockParts, FullProof, Hop, MAX_OVERHEAD_BYTES, Message, Proposal, RecoveryResponse, Route,
@@ -315,6 +316,11 @@ impl Ingress<'_> {
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
+            // The lanes verify a batch, once they know that it is needed.
+            Message::Lane(message) => {
+                require(self.config.data_path == DataPath::Lanes, Unneeded)?;
+                Message::Lane(message)
+            }
             Message::SpaceClaim => Message::SpaceClaim,
             Message::Shutdown => Message::Shutdown,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },

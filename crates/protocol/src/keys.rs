@@ -19,7 +19,9 @@ use tiercert_types::{
 use crate::{
     config::Config,
     identity::EpochSource,
-    message::{Fact, FullProof, RoutedMessage, SignedEvidence, VerifiedProposal},
+    message::{
+        BatchHeader, Fact, FullProof, RoutedMessage, SignedBatchHeader, SignedEvidence, VerifiedProposal,
+    },
 };
 
 /// In a smaller set, computing a hint costs more than all its recipients save.
@@ -191,6 +193,14 @@ impl Verifier {
         )
     }
 
+    pub fn verify_batch(&self, SignedBatchHeader { header, signature }: &SignedBatchHeader) -> bool {
+        self.verify_digest(
+            header.id.source,
+            &header.compute_digest(&self.config.chain_id, self.config.epoch),
+            signature,
+        )
+    }
+
     pub fn verify_routed_message(&self, message: &RoutedMessage) -> bool {
         self.verify_digest(message.origin, &message.compute_digest(&self.config.chain_id), &message.signature)
     }
@@ -290,6 +300,13 @@ impl Signer {
             (permit.view, permit.parent.hash)
         );
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain_id));
+    }
+
+    pub fn sign_batch(&self, header: BatchHeader, epoch: Epoch) -> SignedBatchHeader {
+        SignedBatchHeader {
+            signature: self.scheme.sign_digest(&header.compute_digest(&self.chain_id, epoch)),
+            header,
+        }
     }
 
     pub fn sign_evidence(&self, evidence: &mut SignedEvidence) {

@@ -51,14 +51,14 @@ mod traces;
 mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
-pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
+pub use identity::{ChainIdentity, DataPath, EpochSource, NodeIdentity};
 pub use interface::{Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
-    AnswerGroup, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MAX_ANSWER_BYTES,
-    MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit,
-    RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
-    VerifiedMessage,
+    AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart, EvidenceRequest,
+    Fact, FullProof, Hop, LaneMessage, MAX_ANSWER_BYTES, MergeRequest, Message, NoncePath, Progress,
+    Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope,
+    ShareRoute, SignedBatchHeader, SignedEvidence, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
 };
 pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;

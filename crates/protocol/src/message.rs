@@ -7,6 +7,7 @@
 //! The parts of a validator receive and send only [`VerifiedMessage`], so none can trust or relay a
 //! certificate or a block that was not verified.
 
+mod lanes;
 mod survey;
 
 use std::{
@@ -23,6 +24,9 @@ use tiercert_types::{
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
+pub use self::lanes::{
+    BatchHeader, BatchId, BatchStripes, Cut, CutPart, LaneMessage, Sequence, SignedBatchHeader,
+};
 pub use self::survey::{
     AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND, NoncePath, RequestKind, Scope, SurveyOptions,
     SurveyStep,
@@ -291,7 +295,7 @@ impl RoutedMessage {
 /// `C` is a certificate, `F` a [`FullProof`] and `B` a block. The defaults are their unverified forms.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
-    // Only the first three kinds and `Routed` may be large.
+    // Only the first three kinds, `Routed` and `Lane` may be large.
     Final {
         block: B,
         proof: F,
@@ -467,6 +471,8 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         block_hash: Hash,
         is_query: bool,
     },
+    /// Ignored unless the chain uses [`DataPath::Lanes`](crate::DataPath::Lanes).
+    Lane(LaneMessage),
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
@@ -508,12 +514,19 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
 
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
+        // The round waits for a cut, which must not queue behind the batches of later blocks.
+        if let Self::Stripes { proposal, stripes, .. } = self
+            && proposal.layout.is_copied()
+        {
+            return !stripes.first().is_some_and(|(_, bytes)| Cut::has_marker(bytes));
+        }
         matches!(
             self,
             Self::Final { .. }
                 | Self::Block(_)
                 | Self::Stripes { .. }
                 | Self::Transactions { .. }
+                | Self::Lane(LaneMessage::Transactions { .. } | LaneMessage::Stripes(_))
                 | Self::Routed(RoutedMessage { is_bulk: true, .. })
         )
     }
@@ -570,7 +583,10 @@ impl Message {
     }
 
     pub fn decode_with_hint(mut bytes: &[u8]) -> io::Result<(Self, Option<Hint>)> {
-        let is_large = bytes.first().is_some_and(|&tag| tag <= Self::STRIPE_TAG || tag == Self::ROUTED_TAG);
+        static LANE_TAG: LazyLock<u8> = LazyLock::new(|| encode(&<Message>::Lane(LaneMessage::Tip(0)))[0]);
+        let is_large = bytes
+            .first()
+            .is_some_and(|tag| *tag <= Self::STRIPE_TAG || [Self::ROUTED_TAG, *LANE_TAG].contains(tag));
         let max_size = if is_large { Self::MAX_SIZE } else { MAX_OVERHEAD_BYTES };
         if bytes.len() > max_size {
             let message =

@@ -135,7 +135,7 @@ impl Validator {
             threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
             presigning: Presigning::default(),
             proposals: Proposals::default(),
-            transactions: Transactions::new(config.clone()),
+            transactions: Transactions::new(config.clone(), signer.clone(), verifier.clone()),
             fetcher: Fetcher::default(),
             router: Router::new(seed),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
@@ -487,6 +487,9 @@ impl Validator {
     fn advance_chain(&mut self) {
         let now = self.context.now;
         self.proposals.assemble_blocks(&mut self.chain, &self.context, &mut self.outbox);
+        if let Some(lanes) = &mut self.transactions.lanes {
+            lanes.assemble_blocks(&mut self.proposals, &self.context, &mut self.outbox);
+        }
         if let Some((block, proof)) = self.fetcher.take_next_block(&mut self.chain, &self.log) {
             self.check_own_vote(&get_preliminary(&proof));
             self.chain.insert_full(proof);
@@ -497,7 +500,7 @@ impl Validator {
             self.agreement.handle_preliminary(height, chain, log);
             if let Some(block) = chain.deliver_preliminary() {
                 self.freshness.record_final(&block, chain, &self.context);
-                self.transactions.remove_final(&block, &self.context);
+                self.transactions.remove_final(&block, chain, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
         }
@@ -598,15 +601,15 @@ impl Validator {
     }
 
     fn advance_data(&mut self) {
-        let is_voter = self.is_voter();
+        let (is_voter, is_voting) = (self.is_voter(), self.is_voting());
         let Self { chain, context, outbox, .. } = self;
         let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
         let valid_block = self.agreement.get_valid_block(chain);
-        self.transactions.capacity.disk_rate.poll(is_voter, &self.overlay.links, context, outbox);
+        self.transactions.report_capacity(is_voter, is_voting, &self.overlay.links, context, outbox);
         self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
         self.proposals.poll(chain, context, outbox);
         self.overlay.prepare_next_views(
-            || self.transactions.offers.list_peers(chain, context),
+            || self.transactions.list_peers(chain, context),
             chain,
             context,
             outbox,

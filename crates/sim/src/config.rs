@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
+use tiercert_protocol::DataPath;
 use tiercert_types::{
     Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisValidator, Hash, Parameters,
     PeerId, Statement, ValidatorIndex, get_threshold,
@@ -37,6 +38,7 @@ pub struct Config {
     /// The one-way delay between each pair of regions.
     pub delays_ms: Vec<Vec<u64>>,
     pub parameters: Parameters,
+    pub data_path: DataPath,
     pub block_interval_ms: u64,
     pub share_width: usize,
     pub byzantine: Vec<NodeId>,
@@ -59,6 +61,17 @@ pub struct Config {
     pub only_property: Option<Property>,
 }
 
+/// `DATA_PATH` runs every test, campaign and comparison on another data path.
+pub(crate) fn read_default_data_path() -> DataPath {
+    match std::env::var("DATA_PATH").as_deref() {
+        Err(_) => DataPath::default(),
+        Ok("estimates") => DataPath::Estimates,
+        Ok("feedback") => DataPath::Feedback,
+        Ok("lanes") => DataPath::Lanes,
+        Ok(name) => panic!("DATA_PATH is {name:?}, and must be \"estimates\", \"feedback\" or \"lanes\""),
+    }
+}
+
 impl Config {
     /// Correct validators in three equal regions that are 20, 80 and 150 ms apart.
     pub fn new(validator_count: usize) -> Self {
@@ -68,6 +81,7 @@ impl Config {
             joiner_count: 0,
             delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
             parameters: Parameters::default(),
+            data_path: read_default_data_path(),
             block_interval_ms: 500,
             share_width: 1,
             byzantine: Vec::new(),

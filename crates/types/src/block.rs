@@ -301,6 +301,11 @@ impl Block {
         Self::decode_transactions(&self.body).collect()
     }
 
+    /// The inverse of [`Block::decode_transactions`].
+    pub fn encode_transactions(transactions: &[Transaction]) -> Bytes {
+        encode_body(&Vec::from_iter(transactions), &[])
+    }
+
     /// Iterates over a run of whole entries of a body.
     pub fn decode_transactions(entries: &Bytes) -> impl Iterator<Item = Transaction> {
         let mut remaining = &entries[..];

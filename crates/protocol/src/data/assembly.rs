@@ -1,9 +1,9 @@
-//! The stripes of one proposal: they are stored, passed on, announced and served.
+//! The stripes of one proposal or batch: they are stored, passed on, announced and served.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, PartialBody, ValidatorIndex};
+use tiercert_types::{Block, Hash, Header, PartialBody, Transaction, ValidatorIndex};
 
 use super::{
     pulls::{Pulls, SpreadHistory},
@@ -14,7 +14,8 @@ use crate::{
     chain::Chain,
     coding::StripeSet,
     config::Config,
-    message::{Message, VerifiedProposal},
+    identity::DataPath,
+    message::{BatchStripes, Cut, LaneMessage, Message, SignedBatchHeader, Transit, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -29,9 +30,17 @@ const MASS_LOSS_STRIPE_COUNT: usize = 2;
 const MIN_POLLED_BYTES: usize = 64 << 10;
 /// The most stripes that a repairer sends to the cells without a request: a lost one, and one that may only be late.
 const MAX_PUSHED_STRIPE_COUNT: usize = 2;
+/// For this long, a validator that lags waits for the batches of a cut. The whole block would queue behind those.
+const CUT_TIMEOUT_US: u64 = 1_000_000;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
+    /// Set if the stripes are those of this batch. `proposal` then only describes their route, and is never sent.
+    batch: Option<Arc<SignedBatchHeader>>,
+    /// The body of the proposal, until the batches that it names are complete.
+    awaited_cut: Option<Cut>,
+    /// Whether the stripes have yielded a block, a cut or a batch.
+    has_content: bool,
     stripes: Vec<Option<Bytes>>,
     /// The first data stripes, until the block is built.
     body: PartialBody,
@@ -65,6 +74,9 @@ impl Assembly {
         let stripe_count = proposal.layout.hashes.len();
         Self {
             proposal,
+            batch: None,
+            awaited_cut: None,
+            has_content: false,
             stripes: vec![None; stripe_count],
             body: PartialBody::default(),
             usable: StripeSet::below(stripe_count),
@@ -82,6 +94,30 @@ impl Assembly {
         }
     }
 
+    pub fn for_batch(batch: Arc<SignedBatchHeader>, history: &SpreadHistory, context: &Context) -> Self {
+        let header = &batch.header;
+        let route = VerifiedProposal {
+            header: Header { view: header.view.0, proposer: header.id.source.0, ..Header::default() },
+            metadata: Bytes::new(),
+            layout: header.layout.clone(),
+            transits: header
+                .transits
+                .iter()
+                .map(|&[via, destination]| Transit { via, destination })
+                .collect(),
+            absent: header.absent.clone(),
+            region_limit: None,
+            evidence: Vec::new(),
+            signature: Default::default(),
+            proofs: Vec::new(),
+        };
+        Self { batch: Some(batch), ..Self::new(Arc::new(route), history, context) }
+    }
+
+    fn build_tree<'a>(&self, context: &'a Context) -> Tree<'a> {
+        Tree::new(&self.proposal, self.batch.as_ref().map(|batch| batch.header.id), context)
+    }
+
     /// Begins to send the `stripes` of this validator's own `block` to the relays of its region.
     pub fn publish(
         proposal: Arc<VerifiedProposal>,
@@ -89,16 +125,20 @@ impl Assembly {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Self {
-        let (tree, mut assembly) =
-            (Tree::new(&proposal, context), Self::new(proposal, &SpreadHistory::default(), context));
-        assembly.stripes = stripes.into_iter().map(Some).collect();
-        assembly.timely = assembly.usable;
-        assembly.block = Some(Arc::new(block));
-        let Config { topology, region, .. } = &*context.config;
-        assembly.upload =
-            Some(Upload::new(&tree.proposal.layout, topology.regions[*region].len(), topology.region_count));
-        assembly.continue_upload(&tree, outbox);
+        let mut assembly = Self::new(proposal, &SpreadHistory::default(), context);
+        (assembly.block, assembly.has_content) = (Some(Arc::new(block)), true);
+        assembly.start_upload(stripes, context, outbox);
         assembly
+    }
+
+    pub fn start_upload(&mut self, stripes: Vec<Bytes>, context: &Context, outbox: &mut Outbox) {
+        let tree = self.build_tree(context);
+        self.stripes = stripes.into_iter().map(Some).collect();
+        self.timely = self.usable;
+        let Config { topology, region, .. } = &*context.config;
+        self.upload =
+            Some(Upload::new(&tree.proposal.layout, topology.regions[*region].len(), topology.region_count));
+        self.continue_upload(&tree, outbox);
     }
 
     pub fn get_proposal(&self) -> &Arc<VerifiedProposal> {
@@ -131,7 +171,8 @@ impl Assembly {
     /// Whether the block is incomplete here, and proven in `chain`.
     pub fn is_missed_by(&self, chain: &Chain) -> bool {
         let header = &self.proposal.header;
-        !self.is_complete() && chain.get_tree().lacks_proven_block(header, header.compute_hash())
+        (!self.is_complete() || self.awaited_cut.is_some())
+            && chain.get_tree().lacks_proven_block(header, header.compute_hash())
     }
 
     /// Whether the proposer has signed wrong parity.
@@ -145,8 +186,21 @@ impl Assembly {
         Some(self.sent_bytes as f64 / self.block.as_ref().filter(|_| is_large)?.body.len() as f64)
     }
 
+    /// No stripe is requested, or requested again, much sooner than after `delay_us`.
+    pub fn delay_pulls(&mut self, delay_us: u64) {
+        self.pulls.raise_expected_spread(delay_us / 2);
+    }
+
+    pub fn get_start_us(&self) -> u64 {
+        self.pulls.started_at_us
+    }
+
     pub fn get_expected_end_us(&self) -> u64 {
-        self.pulls.get_expected_end_us()
+        if self.awaited_cut.is_some() {
+            self.get_start_us() + CUT_TIMEOUT_US
+        } else {
+            self.pulls.get_expected_end_us()
+        }
     }
 
     pub fn record_spread(&self, history: &mut SpreadHistory) {
@@ -162,7 +216,7 @@ impl Assembly {
         context: &Context,
         outbox: &mut Outbox,
     ) -> bool {
-        let (was_complete, tree) = (self.is_complete(), Tree::new(&self.proposal, context));
+        let (was_complete, tree) = (self.is_complete(), self.build_tree(context));
         let received = StripeSet::from_iter(stripes.iter().map(|(index, _)| usize::from(*index)));
         if !is_repair {
             self.timely |= received;
@@ -214,7 +268,13 @@ impl Assembly {
         let stripes = stripes.iter().filter_map(|index| Some((index as u8, self.get_stripe(index)?.clone())));
         let (proposal, stripes) = (self.proposal.clone(), Vec::from_iter(stripes));
         self.sent_bytes += proposal.layout.get_stripe_bytes() * stripes.len() * recipients.len();
-        outbox.send(recipients.iter().copied(), Message::Stripes { proposal, stripes, announced, is_repair });
+        let message = match self.batch.clone() {
+            Some(batch) => {
+                Message::Lane(LaneMessage::Stripes(BatchStripes { batch, stripes, announced, is_repair }))
+            }
+            None => Message::Stripes { proposal, stripes, announced, is_repair },
+        };
+        outbox.send(recipients.iter().copied(), message);
     }
 
     /// Tells `recipients` that they may request the `announced` stripes. A copied body is so small that it comes along.
@@ -237,7 +297,7 @@ impl Assembly {
     /// Sends what has waited for a timeout.
     pub fn poll_sending(&mut self, context: &Context, outbox: &mut Outbox) {
         if self.upload.is_some() || !self.pending_in_region.is_empty() {
-            let tree = Tree::new(&self.proposal, context);
+            let tree = self.build_tree(context);
             self.continue_upload(&tree, outbox);
             self.relay_to_cells(&tree, outbox);
         }
@@ -346,7 +406,7 @@ impl Assembly {
         if is_query {
             return self.announce_held(vec![sender], context, outbox);
         }
-        let (tree, data_count) = (Tree::new(&self.proposal, context), self.proposal.layout.get_data_count());
+        let (tree, data_count) = (self.build_tree(context), self.proposal.layout.get_data_count());
         let served_count = self.served_counts.entry(sender).or_default();
         if *served_count + stripes.count() <= MAX_SERVED_BODY_COUNT * data_count {
             *served_count += stripes.count();
@@ -363,23 +423,82 @@ impl Assembly {
         }
     }
 
-    /// Restores the body, and blames a proposer whose stripes yield no block. Wrong parity leaves the body incomplete,
-    /// since the data stripes may still be those of a block that others prepare.
-    pub fn build_block(&mut self, context: &Context, outbox: &mut Outbox) {
-        let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
-        if layout.restore_stripes(&mut self.stripes).is_err() {
-            self.usable = StripeSet::below(layout.get_data_count());
-            return outbox.blame_signer(header.get_proposer());
+    /// Blames the signer of wrong parity. That leaves the body incomplete, since the data stripes may still be those of a
+    /// block that others prepare.
+    fn restore_stripes(&mut self, outbox: &mut Outbox) -> bool {
+        let is_consistent = self.proposal.layout.restore_stripes(&mut self.stripes).is_ok();
+        if !is_consistent {
+            self.usable = StripeSet::below(self.proposal.layout.get_data_count());
+            outbox.blame_signer(self.proposal.header.get_proposer());
         }
+        is_consistent
+    }
+
+    /// Returns the bytes of a complete batch or cut.
+    pub fn restore_payload(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Bytes> {
+        self.restore_stripes(outbox).then_some(())?;
+        let layout = &self.proposal.layout;
+        let data =
+            Vec::from_iter(self.stripes[..layout.get_data_count()].iter().filter_map(Option::as_deref));
+        let payload = Bytes::from(data.concat()).slice(..layout.body_bytes as usize);
+        layout.share_body(&payload, &mut self.stripes);
+        self.has_content = true;
+        if self.upload.is_none() {
+            self.relay_held(&self.build_tree(context), outbox);
+        }
+        Some(payload)
+    }
+
+    pub fn get_awaited_cut(&self) -> Option<&Cut> {
+        self.awaited_cut.as_ref()
+    }
+
+    /// Builds the block from the `transactions` that the awaited cut names. A mismatch with the header blames nobody,
+    /// since a source may have signed two batches.
+    pub fn resolve_cut<'a>(
+        &mut self,
+        transactions: impl Iterator<Item = (Hash, &'a Transaction)>,
+        context: &Context,
+    ) {
+        let Some(Cut { system_data, .. }) = self.awaited_cut.take() else { return };
+        let VerifiedProposal { header, metadata, .. } = &*self.proposal;
+        let mut body_bytes = system_data.len();
+        let fitting = transactions.take_while(|(_, transaction)| {
+            body_bytes += transaction.get_encoded_size();
+            body_bytes <= context.config.parameters.max_block_bytes
+        });
+        let block = Block::seal_with_ids(header.clone(), metadata.clone(), fitting, &system_data);
+        let system_hash = (!system_data.is_empty()).then(|| Hash::compute(&[&system_data]));
+        if block.header == *header && block.commitments.system_hash == system_hash {
+            self.block = Some(Arc::new(block));
+        }
+    }
+
+    /// Restores the body, and blames a proposer whose stripes yield neither a block nor a cut.
+    pub fn build_block(&mut self, context: &Context, outbox: &mut Outbox) {
+        if !self.restore_stripes(outbox) {
+            return;
+        }
+        if context.config.data_path == DataPath::Lanes
+            && self.get_stripe(0).is_some_and(|bytes| Cut::has_marker(bytes))
+        {
+            self.awaited_cut =
+                self.restore_payload(context, outbox).and_then(|payload| Cut::decode(&payload));
+            if self.awaited_cut.is_none() {
+                outbox.blame_signer(self.proposal.header.get_proposer());
+            }
+            return;
+        }
+        let VerifiedProposal { header, metadata, layout, .. } = &*self.proposal;
         layout.extend_body(&mut self.body, &self.stripes);
         match std::mem::take(&mut self.body).build_block(header.clone(), metadata.clone()) {
             Ok(block) => {
                 layout.share_body(&block.body, &mut self.stripes);
-                self.block = Some(Arc::new(block));
+                (self.block, self.has_content) = (Some(Arc::new(block)), true);
             }
             Err(_) => outbox.blame_signer(header.get_proposer()),
         }
-        self.relay_held(&Tree::new(&self.proposal, context), outbox);
+        self.relay_held(&self.build_tree(context), outbox);
     }
 
     /// As a repairer, announces a complete body: at once to its dependents, and to its cell if a relay there is overdue.
@@ -389,13 +508,13 @@ impl Assembly {
             || self.cell_announcers.len() >= MAX_CELL_ANNOUNCER_COUNT
             || self.cell_announcers.contains(&own_index)
             || self.proposal.header.get_proposer() == own_index;
-        if self.block.is_none() || self.upload.is_some() || (self.is_announced && is_cell_served) {
+        if !self.has_content || self.upload.is_some() || (self.is_announced && is_cell_served) {
             return;
         }
         if !self.proposal.layout.is_relayable(&context.config.parameters) {
             return;
         }
-        let tree = Tree::new(&self.proposal, context);
+        let tree = self.build_tree(context);
         if !std::mem::replace(&mut self.is_announced, true) {
             let (dependents, lost) = (tree.list_dependents(), self.pulls.get_unrelayed(&tree) - self.timely);
             // A stripe that came from the proposer does not show that its relay works.
@@ -431,7 +550,7 @@ impl Assembly {
     ) {
         if !self.is_complete() {
             let stripes = (self.usable & self.get_held(), self.usable - self.get_held());
-            let tree = Tree::new(&self.proposal, context);
+            let tree = self.build_tree(context);
             self.relay_held(&tree, outbox);
             let is_immediate = self.has_wrong_parity() && is_next_proposer();
             self.pulls.poll(stripes, !self.cell_announcers.is_empty(), is_immediate, &tree, outbox);

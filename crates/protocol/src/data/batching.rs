@@ -12,8 +12,8 @@ use crate::{
 /// The time between two batches is half of what remains until the last useful one, within these bounds. So batching
 /// delays no transaction past a slot.
 pub const MIN_INTERVAL_US: u64 = 4_000;
-const MAX_INTERVAL_US: u64 = 100_000;
-const MAX_MESSAGE_BYTES: usize = 32 << 10;
+pub const MAX_INTERVAL_US: u64 = 100_000;
+pub const MAX_MESSAGE_BYTES: usize = 32 << 10;
 
 /// A full block has `limit` bytes, and follows the last one after `period_us`.
 #[derive(Clone, Copy)]

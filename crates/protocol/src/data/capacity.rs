@@ -6,8 +6,11 @@
 
 use std::collections::VecDeque;
 
-use super::disk_rate::DiskRate;
-use crate::{config::Config, time::scale_value, timeouts::Timeouts};
+use super::{
+    disk_rate::DiskRate,
+    feedback::{compute_next_limit, scale_block},
+};
+use crate::{config::Config, identity::DataPath, time::scale_value, timeouts::Timeouts};
 
 /// The least limit. A block below half of it is no sample, since its headers outweigh its body.
 const MIN_BYTES: u64 = 8 << 10;
@@ -125,6 +128,8 @@ fn find_quantile(values: impl Iterator<Item = u64>, (numerator, denominator): (u
 }
 
 pub struct Capacity {
+    /// Whether [`DataPath::Feedback`] sets `estimate_bytes`.
+    uses_feedback: bool,
     timeouts: Timeouts,
     /// The size of a full block while the rate is unknown.
     initial_bytes: u64,
@@ -148,6 +153,7 @@ impl Capacity {
         let timeouts = Timeouts::new(config);
         let initial_bytes = get_max_view_us(&timeouts) * INITIAL_BYTES_PER_MS / 1000;
         Self {
+            uses_feedback: config.data_path == DataPath::Feedback,
             timeouts,
             initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,
@@ -168,7 +174,11 @@ impl Capacity {
     /// The largest block that the genesis and this validator's disk allow.
     fn get_max_bytes(&self) -> u64 {
         let sync_ms = get_target_us(&self.timeouts, 0) / 1000 * SYNC_PERCENT / 100;
-        let disk_bytes = self.disk_rate.get_bytes_per_ms().map_or(u64::MAX, |rate| rate * sync_ms);
+        let disk_bytes = self
+            .disk_rate
+            .get_bytes_per_ms()
+            .filter(|_| !self.uses_feedback)
+            .map_or(u64::MAX, |rate| rate * sync_ms);
         disk_bytes.max(self.get_min_region_limit() as u64).min(self.max_block_bytes)
     }
 
@@ -257,6 +267,13 @@ impl Capacity {
             return;
         }
         let target_us = get_target_us(&self.timeouts, vote_round_us);
+        if self.uses_feedback {
+            let capacity_bytes = scale_block(body_bytes, delivery.duration_us, target_us);
+            self.estimate_bytes = compute_next_limit(self.get_limit() as u64, body_bytes, capacity_bytes);
+            self.min_bytes = MIN_BYTES;
+            self.samples.truncate(SAMPLE_COUNT - 1);
+            return self.samples.push_front(Sample { delivery, capacity_bytes });
+        }
         if delivery.is_own {
             return self.record_own_block(delivery, target_us, vote_round_us);
         }

@@ -104,6 +104,10 @@ impl DiskRate {
         self.bytes_per_ms.into_iter().chain(self.quorum_bytes_per_ms).min()
     }
 
+    pub fn get_own_bytes_per_ms(&self) -> Option<u64> {
+        self.bytes_per_ms
+    }
+
     pub fn record_report(&mut self, sender: ValidatorIndex, bytes_per_ms: u32, context: &Context) {
         let expires_at_us = context.get_deadline_us(REPORT_LIFETIME_PERIODS * get_report_period_us(context));
         self.reports.insert(sender, (bytes_per_ms, expires_at_us));

@@ -17,7 +17,7 @@ use crate::{
     chain::{Chain, VIEW_WINDOW},
     coding::{StripeLayout, StripeSet},
     keys::Signer,
-    message::{Proposal, RegionLimit, VerifiedProposal},
+    message::{Cut, Proposal, RegionLimit, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
     time::Timers,
 };
@@ -28,6 +28,17 @@ pub enum Arrival {
     Nothing,
     Partial,
     Complete,
+}
+
+/// A block of this validator, with what accompanies it.
+pub struct SealedBlock {
+    pub block: Block,
+    /// If set, it is sent instead of the body.
+    pub cut: Option<Cut>,
+    /// For the block's report.
+    pub evidence: Vec<Certificate>,
+    /// The limit that a slow region has set for the block's size.
+    pub region_limit: Option<RegionLimit>,
 }
 
 type Key = (View, ValidatorIndex);
@@ -76,6 +87,10 @@ impl Proposals {
         assemblies.filter(|(key, _)| !self.early.contains(key)).map(|(_, assembly)| assembly)
     }
 
+    pub(super) fn iter_assemblies_mut(&mut self) -> impl Iterator<Item = &mut Assembly> {
+        self.assemblies.values_mut()
+    }
+
     pub fn iter_blocks(&self, view: View) -> impl Iterator<Item = &Arc<Block>> {
         self.iter_assemblies(view).filter_map(|assembly| assembly.block.as_ref())
     }
@@ -89,9 +104,13 @@ impl Proposals {
     }
 
     pub fn get_arrival(&self, view: View) -> Arrival {
-        let arrivals = self
-            .iter_assemblies(view)
-            .map(|assembly| if assembly.is_complete() { Arrival::Complete } else { Arrival::Partial });
+        let arrivals = self.iter_assemblies(view).map(|assembly| {
+            if assembly.is_complete() && assembly.get_awaited_cut().is_none() {
+                Arrival::Complete
+            } else {
+                Arrival::Partial
+            }
+        });
         arrivals.max().unwrap_or(Arrival::Nothing)
     }
 
@@ -156,7 +175,7 @@ impl Proposals {
     /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
-        (block, evidence, region_limit): (Block, Vec<Certificate>, Option<RegionLimit>),
+        SealedBlock { block, cut, evidence, region_limit }: SealedBlock,
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
@@ -164,7 +183,8 @@ impl Proposals {
         outbox: &mut Outbox,
     ) {
         let region_size = context.config.topology.get_mean_region_size();
-        let (layout, stripes) = StripeLayout::encode(&block.body, &context.config.parameters, region_size);
+        let body = cut.map_or_else(|| block.body.clone(), |cut| cut.encode());
+        let (layout, stripes) = StripeLayout::encode(&body, &context.config.parameters, region_size);
         let mut proposal = Proposal {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
@@ -196,7 +216,10 @@ impl Proposals {
         };
         self.early.retain(|key| key.0 >= chain.get_view() && !is_due(key));
         self.first_view = self.get_first_view(chain);
-        for (_, assembly) in self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), |_, _| true) {
+        let is_finished = |_: &Key, assembly: &mut Assembly| {
+            assembly.get_awaited_cut().is_none() || assembly.get_expected_end_us() <= context.now.monotonic_us
+        };
+        for (_, assembly) in self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), is_finished) {
             assembly.record_spread(&mut self.spreads);
             self.is_link_slow = self.spreads.get_usual_spread_us() > context.timeouts.local_us;
             self.max_amplification = self.max_amplification.max(assembly.get_amplification().unwrap_or(0.0));

@@ -10,7 +10,7 @@ use tiercert_types::ValidatorIndex;
 use super::tree::Tree;
 use crate::{
     coding::StripeSet,
-    message::Message,
+    message::{LaneMessage, Message},
     overlay::{backoff::Backoff, outbox::Outbox},
 };
 
@@ -94,6 +94,10 @@ impl Pulls {
             self.arrivals_us.push(now_us - self.started_at_us);
         }
         self.arrived |= stripes;
+    }
+
+    pub fn raise_expected_spread(&mut self, spread_us: u64) {
+        self.expected_spread_us = self.expected_spread_us.max(spread_us);
     }
 
     pub fn get_unrelayed(&self, tree: &Tree) -> StripeSet {
@@ -267,7 +271,11 @@ fn send_request(
     outbox: &mut Outbox,
 ) {
     let (view, proposer) = (tree.proposal.header.get_view(), tree.proposal.header.get_proposer());
-    outbox.send(peers, Message::StripeRequest { view, proposer, stripes, is_query });
+    let request = match tree.batch_id {
+        Some(id) => Message::Lane(LaneMessage::StripeRequest { id, stripes, is_query }),
+        None => Message::StripeRequest { view, proposer, stripes, is_query },
+    };
+    outbox.send(peers, request);
 }
 
 #[cfg(test)]

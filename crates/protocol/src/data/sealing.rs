@@ -1,17 +1,19 @@
 //! Builds this validator's blocks.
 
 use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
-use tiercert_types::{Block, BlockKind, Certificate, Commitments, Hash, Header};
+use tiercert_types::{Block, BlockKind, Commitments, Hash, Header};
 
-use super::transactions::Transactions;
+use super::{
+    proposals::SealedBlock,
+    transactions::{Selection, Transactions},
+};
 use crate::{
     chain::Chain,
-    message::RegionLimit,
+    message::Cut,
     overlay::{Overlay, context::Context},
     schedule::{Metadata, Parent},
 };
 
-/// Also returns the evidence for the block's report, and the limit that a slow region has set for its size.
 pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
     nonce_root: Hash,
@@ -19,7 +21,7 @@ pub fn seal_block(
     overlay: &Overlay,
     chain: &Chain,
     context: &Context,
-) -> (Block, Vec<Certificate>, Option<RegionLimit>) {
+) -> SealedBlock {
     let config = &context.config;
     let parent = Parent::new(parent, config);
     // Voters reject a slot that is ahead of their wall clocks, which may all have been set back.
@@ -41,11 +43,8 @@ pub fn seal_block(
     let selected =
         (kind != BlockKind::Closing && depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
             .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
-    let block = Block::seal_with_ids(
-        header,
-        metadata.encode(&Commitments::new(kind, &[])),
-        selected.unwrap_or_default(),
-        &[],
-    );
-    (block, evidence, transactions.find_region_limit(context))
+    let Selection { entries, parts } = selected.unwrap_or_default();
+    let block = Block::seal_with_ids(header, metadata.encode(&Commitments::new(kind, &[])), entries, &[]);
+    let cut = parts.map(|parts| Cut { parts, system_data: block.get_system_data() });
+    SealedBlock { block, cut, evidence, region_limit: transactions.find_region_limit(context) }
 }

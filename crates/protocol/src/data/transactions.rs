@@ -17,6 +17,7 @@ use super::{
     batching::BlockRate,
     capacity::Capacity,
     forwarding::Forwarding,
+    lanes::Lanes,
     offers::{Forecast, Offers},
     pool::{Entry, Offer, PendingIds, Pool, select_entries},
     proposals::{Arrival, Proposals},
@@ -26,8 +27,10 @@ use super::{
 use crate::{
     chain::Chain,
     config::Config,
-    message::{Hop, RegionLimit},
-    overlay::{context::Context, outbox::Outbox},
+    identity::DataPath,
+    keys::{Signer, Verifier},
+    message::{CutPart, Hop, RegionLimit},
+    overlay::{context::Context, links::Links, outbox::Outbox},
     timeouts::Timeouts,
 };
 
@@ -36,8 +39,18 @@ const POOL_BLOCK_COUNT: usize = 8;
 /// A peer's transaction is held for this many times `inclusion_us`, which outlasts its first repetition.
 const RETENTION_FACTOR: u64 = 4;
 
+/// The transactions of a block, each with its id.
+#[derive(Default)]
+pub struct Selection<'a> {
+    pub entries: Vec<(Hash, &'a Transaction)>,
+    /// Their positions in the batches, with [`DataPath::Lanes`].
+    pub parts: Option<Vec<CutPart>>,
+}
+
 pub struct Transactions {
     config: Arc<Config>,
+    /// Set with [`DataPath::Lanes`]. It replaces all that follows, apart from `pool` and the rate of the own disk.
+    pub lanes: Option<Lanes>,
     pool: Pool,
     pub arrivals: Arrivals,
     pub capacity: Capacity,
@@ -53,8 +66,10 @@ pub struct Transactions {
 }
 
 impl Transactions {
-    pub fn new(config: Arc<Config>) -> Self {
+    pub fn new(config: Arc<Config>, signer: Signer, verifier: Verifier) -> Self {
         Self {
+            lanes: (config.data_path == DataPath::Lanes)
+                .then(|| Lanes::new(signer, verifier, &Timeouts::new(&config))),
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),
             capacity: Capacity::new(&config),
@@ -86,7 +101,20 @@ impl Transactions {
     }
 
     fn accept_entry(&mut self, entry: Entry, context: &Context) {
-        self.forwarding.add(self.pool.insert(entry), context);
+        let (entry_id, entry) = self.pool.insert(entry);
+        match &mut self.lanes {
+            Some(lanes) => lanes.intake.add_entry(entry_id, entry),
+            None => self.forwarding.add((entry_id, entry), context),
+        }
+    }
+
+    /// The peers to which transactions need open connections.
+    pub fn list_peers(&self, chain: &Chain, context: &Context) -> Vec<ValidatorIndex> {
+        if self.lanes.is_some() {
+            Lanes::list_peers(chain, context)
+        } else {
+            self.offers.list_peers(chain, context)
+        }
     }
 
     pub fn get_count(&self) -> usize {
@@ -161,7 +189,11 @@ impl Transactions {
         // The last block of the memory is for clients with less than an equal part of the backlog.
         let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
         let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
-        let window = self.compute_window(size, lifetime_us, context);
+        let window =
+            match self.lanes.as_mut().map(|lanes| lanes.intake.compute_window_bytes(lifetime_us, context)) {
+                Some(total_bytes) => Window { total_bytes, unclaimed_bytes: usize::MAX, drained_bytes: 0 },
+                None => self.compute_window(size, lifetime_us, context),
+            };
         let is_open = self.pool.get_bytes(config.index) < max_bytes && !chain.get_windows().is_backlog_full();
         let Some(room) = backlog.find_room(size, &window).filter(|_| is_open) else {
             self.overloaded_until_us = context.get_deadline_us(2 * context.timeouts.inclusion_us);
@@ -183,7 +215,9 @@ impl Transactions {
 
     /// Likewise for a submission.
     pub fn defers_submissions(&self) -> bool {
-        self.forwarding.has_unsent() && self.pool.has_local_entries() && !self.claims.is_own_due
+        let has_unsent =
+            self.lanes.as_ref().map_or(self.forwarding.has_unsent(), |lanes| lanes.intake.has_unsent());
+        has_unsent && self.pool.has_local_entries() && !self.claims.is_own_due
     }
 
     /// Returns the price of the transactions of `sender` that have proved useless since its last message.
@@ -199,7 +233,7 @@ impl Transactions {
         let last_ms = slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now.wall_us / 1000);
         let (index, clock_us) =
             (chain.read_transaction_index(), self.usage.get_inclusion_clock_us(now.monotonic_us));
-        let mut has_room = true;
+        let mut has_room = self.lanes.is_none();
         for (flow_label, transaction) in transactions {
             has_room = has_room && self.pool.has_room_for(sender);
             if has_room
@@ -235,7 +269,10 @@ impl Transactions {
     }
 
     /// Removes the transactions of the final `block`, the expired ones, and old ones of other validators.
-    pub fn remove_final(&mut self, block: &Block, context: &Context) {
+    pub fn remove_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
+        if let Some(lanes) = &mut self.lanes {
+            lanes.record_final(block, chain, context);
+        }
         let (now_us, own_index) = (context.now.monotonic_us, self.config.index);
         self.arrivals.record_certificate(block.header.get_view(), now_us);
         self.record_usage(block, context);
@@ -258,7 +295,18 @@ impl Transactions {
         slot_time_ms: u64,
         chain: &Chain,
         context: &Context,
-    ) -> Vec<(Hash, &Transaction)> {
+    ) -> Selection<'_> {
+        if let Some(Lanes { store, .. }) = &self.lanes {
+            let parts = store.select_cut(
+                parent,
+                slot_time_ms,
+                self.config.parameters.max_block_bytes,
+                chain,
+                context,
+            );
+            let entries = store.resolve_parts(&parts).expect("the own cut names complete batches").collect();
+            return Selection { entries, parts: Some(parts) };
+        }
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
         let eligible = self.pool.iter().filter(|(_, Entry { id, transaction, .. })| {
             is_includable(transaction.expires_at_ms, slot_time_ms)
@@ -286,7 +334,29 @@ impl Transactions {
         });
         entries.truncate(fitting.take(slots.get_max_transaction_count()).count());
         entries.sort_unstable_by_key(|(entry_id, _)| *entry_id);
-        entries.into_iter().map(|(_, entry)| (entry.id, &entry.transaction)).collect()
+        Selection {
+            entries: entries.into_iter().map(|(_, entry)| (entry.id, &entry.transaction)).collect(),
+            parts: None,
+        }
+    }
+
+    /// Tells the peers what this validator's disk and link take.
+    pub fn report_capacity(
+        &mut self,
+        is_voter: bool,
+        is_voting: bool,
+        links: &Links,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let disk_rate = &mut self.capacity.disk_rate;
+        match &mut self.lanes {
+            Some(lanes) if is_voting => {
+                lanes.store.send_acknowledgements(disk_rate.get_own_bytes_per_ms(), context, outbox)
+            }
+            Some(_) => {}
+            None => disk_rate.poll(is_voter, links, context, outbox),
+        }
     }
 
     /// The proposal of the current view is due at `due_at_us`, and `valid_block` is its block, if this validator has
@@ -299,6 +369,9 @@ impl Transactions {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        if let Some(lanes) = &mut self.lanes {
+            return lanes.poll(&self.pool, chain, context, outbox);
+        }
         let (view, now_us, timeouts) = (chain.get_view(), context.now.monotonic_us, &context.timeouts);
         while let Some(delivery) =
             self.arrivals.take_delivery((due_at_us, self.capacity.get_limit()), proposals, chain, context)

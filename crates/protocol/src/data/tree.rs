@@ -9,12 +9,13 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{ValidatorIndex, View};
 
+use super::sources::list_batch_relays;
 use crate::{
     chain::Chain,
     coding::{MAX_STRIPE_COUNT, StripeSet},
-    message::{Transit, VerifiedProposal},
+    message::{BatchId, Transit, VerifiedProposal},
     overlay::{context::Context, relays::Lanes, roles::Roles},
 };
 
@@ -51,6 +52,8 @@ pub fn plan_transits(chain: &Chain, context: &Context) -> Vec<Transit> {
 pub struct Tree<'a> {
     pub context: &'a Context,
     pub proposal: Arc<VerifiedProposal>,
+    /// Set if `proposal` only describes the route of this batch.
+    pub batch_id: Option<BatchId>,
     roles: Arc<Roles>,
     lanes: Lanes,
     /// This validator's cell, and the relays of its region.
@@ -59,13 +62,20 @@ pub struct Tree<'a> {
 }
 
 impl<'a> Tree<'a> {
-    pub fn new(proposal: &Arc<VerifiedProposal>, context: &'a Context) -> Self {
+    pub fn new(proposal: &Arc<VerifiedProposal>, batch_id: Option<BatchId>, context: &'a Context) -> Self {
         let (config, view) = (&context.config, proposal.header.get_view());
         let roles = context.get_roles(view);
-        let lanes = roles.relays.select_lanes(view, proposal.absent.as_ref());
-        let (cell, relays) =
-            (config.topology.get_cell(config.index), roles.relays.list_relays(config.region, &lanes));
-        Self { context, proposal: proposal.clone(), roles, lanes, cell, relays }
+        let seed = batch_id.map_or(view, |id| View(id.sequence));
+        let lanes = roles.relays.select_lanes(seed, proposal.absent.as_ref());
+        let (cell, relays) = (config.topology.get_cell(config.index), Default::default());
+        let tree = Self { context, proposal: proposal.clone(), batch_id, roles, lanes, cell, relays };
+        Self { relays: tree.list_relays(config.region), ..tree }
+    }
+
+    fn list_relays(&self, region: usize) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
+        self.batch_id
+            .and_then(|id| list_batch_relays(region, id.sequence, &self.roles, &self.context.config.topology))
+            .unwrap_or_else(|| self.roles.relays.list_relays(region, &self.lanes))
     }
 
     pub fn is_local(&self, peer: ValidatorIndex) -> bool {
@@ -144,7 +154,6 @@ impl<'a> Tree<'a> {
     /// restores the body without the transit region. The first stripe takes both ways, so that a failed transit
     /// region leaves no validator without a sign of the block.
     pub fn list_remote_relays(&self, index: usize) -> Vec<ValidatorIndex> {
-        let relays = &self.roles.relays;
         let layout = &self.proposal.layout;
         let ((width, parity_count), position) = (layout.get_segment_shape(), layout.get_position(index));
         let mut regions =
@@ -153,10 +162,7 @@ impl<'a> Tree<'a> {
             self.iter_next_regions(false)
                 .filter(|_| index == 0 || (position >= width && parity_count >= width)),
         );
-        regions
-            .into_iter()
-            .map(|region| self.select_relay(&relays.list_relays(region, &self.lanes), index))
-            .collect()
+        regions.into_iter().map(|region| self.select_relay(&self.list_relays(region), index)).collect()
     }
 
     /// Likewise for the relays of this region's cells.

@@ -33,7 +33,11 @@ impl Validator {
     pub(crate) fn continue_in(self, info: Arc<EpochInfo>, node: NodeIdentity, now: Time) -> Self {
         let recovery = self.agreement.get_voter().get_recovery();
         let setup = Setup {
-            chain: ChainIdentity { chain_id: self.config.chain_id, slots: self.config.slots },
+            chain: ChainIdentity {
+                chain_id: self.config.chain_id,
+                slots: self.config.slots,
+                data_path: self.config.data_path,
+            },
             start: if self.freshness.is_own_nonce_final() { Start::FirstProcess } else { Start::Restart },
             durable_state: DurableState {
                 is_lost: recovery.is_log_lost(),

@@ -36,7 +36,7 @@ impl Validator {
             Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
                 .admit(sender, bytes, context, outbox)
                 .unzip();
-        let needs_pass = was_down
+        let mut needs_pass = was_down
             || match &message {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.
                 None => Message::has_final_tag(bytes),
@@ -49,6 +49,7 @@ impl Validator {
                     Message::BlockLimit { .. }
                     | Message::CatchUpLimit { .. }
                     | Message::DiskRate { .. }
+                    | Message::Lane(_)
                     | Message::SpaceClaim
                     | Message::Shutdown
                     | Message::BlockEcho { .. }
@@ -59,6 +60,8 @@ impl Validator {
         if let Some(message) = message {
             self.handle_message(sender, message);
         }
+        needs_pass |=
+            self.transactions.lanes.as_mut().is_some_and(|lanes| std::mem::take(&mut lanes.needs_pass));
         if let Some(account) = account.flatten() {
             let cost_us = self.outbox.iter_message_sizes(sender).map(get_message_cost_us).sum();
             self.budget.charge_work(account, sender, cost_us, self.context.now.monotonic_us);
@@ -218,6 +221,11 @@ impl Validator {
                     self.transactions.handle_transactions((sender, hop), transactions, chain, context);
                 if cost_us > 0 && sender != self.config.index {
                     self.budget.charge_work(Account::Transactions, sender, cost_us, context.now.monotonic_us);
+                }
+            }
+            Message::Lane(message) => {
+                if let Some(lanes) = &mut self.transactions.lanes {
+                    lanes.needs_pass |= lanes.handle_message(sender, message, chain, context, outbox);
                 }
             }
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),

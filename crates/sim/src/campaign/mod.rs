@@ -101,6 +101,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     let max_block_bytes = pick(rng, &[2048, 65_536]);
     Config {
         joiner_count: 0,
+        data_path: crate::config::read_default_data_path(),
         seed,
         // The minimum of two draws makes the regions uneven.
         regions: (0..validator_count)

@@ -31,6 +31,8 @@ pub struct Figures {
     /// From each slot until every observer has the full certificate of that slot or a later one. Sorted.
     rounds_ms: Vec<u64>,
     warm_up_rounds_ms: Vec<u64>,
+    /// Likewise until half of the observers have it, which a lagging region does not delay.
+    majority_rounds_ms: Vec<u64>,
     /// From each submission until the full certificate at its entry validator. Sorted.
     transactions_ms: Vec<u64>,
     /// These three include the warm-up.
@@ -50,8 +52,8 @@ pub struct Figures {
 type FullTimes = HashMap<(ProcessId, Height), u64>;
 
 impl Record<'_> {
-    /// A round that never ends counts until the end of the simulation.
-    fn list_rounds_ms(&self, period_us: &Range<u64>, full_times_us: &FullTimes) -> Vec<u64> {
+    /// A round ends with the observer of `rank`, from 0 for the first. One that never ends counts until the end of the simulation.
+    fn list_rounds_ms(&self, period_us: &Range<u64>, rank: usize, full_times_us: &FullTimes) -> Vec<u64> {
         let interval_us = self.simulation.config.block_interval_ms * MILLISECOND;
         let measure_round = |slot: u64| {
             let block = self.simulation.get_chain().iter().find(|block| block.header.slot >= slot);
@@ -60,7 +62,7 @@ impl Record<'_> {
                     block.and_then(|block| full_times_us.get(&(observer, block.header.get_height())));
                 end_us.copied().unwrap_or(self.simulation.get_time_us())
             });
-            (ends_us.max().expect("a case has observers") - slot * interval_us) / MILLISECOND
+            (*Vec::from_iter(ends_us).select_nth_unstable(rank).1 - slot * interval_us) / MILLISECOND
         };
         let slots = period_us.start.div_ceil(interval_us)..period_us.end / interval_us;
         let mut rounds_ms = Vec::from_iter(slots.map(measure_round));
@@ -79,8 +81,13 @@ impl Record<'_> {
             positions.extend(ids.map(|(index, id)| (id, (block.header.get_height(), index))));
         }
         let mut figures = Figures {
-            rounds_ms: self.list_rounds_ms(measured_us, &full_times_us),
-            warm_up_rounds_ms: self.list_rounds_ms(&self.warm_up_us, &full_times_us),
+            majority_rounds_ms: self.list_rounds_ms(measured_us, self.observers.len() / 2, &full_times_us),
+            rounds_ms: self.list_rounds_ms(measured_us, self.observers.len() - 1, &full_times_us),
+            warm_up_rounds_ms: self.list_rounds_ms(
+                &self.warm_up_us,
+                self.observers.len() - 1,
+                &full_times_us,
+            ),
             message_count: usage.compute_mean(usage.total.messages),
             cpu_ms: simulation.config.hosts.map(|_| usage.compute_mean(usage.total.cpu_us) / 1000.0),
             ..Figures::default()
@@ -113,6 +120,7 @@ impl Figures {
         let columns = [
             "Case",
             "Round p50/p99, ms",
+            "At the median validator",
             "Slowest warm-up round",
             "Transaction p50/p99, ms",
             "Refused",
@@ -136,6 +144,7 @@ impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let cells = [
             format_percentiles(&self.rounds_ms),
+            format_percentiles(&self.majority_rounds_ms),
             self.warm_up_rounds_ms.last().map_or("-".into(), u64::to_string),
             format_percentiles(&self.transactions_ms),
             format!("{:.1}%", self.refused_percent),

@@ -19,6 +19,7 @@ mod floods;
 mod history_peers;
 mod hostile_input;
 mod hosts;
+mod lanes;
 mod load;
 mod lost_logs;
 mod margin;

@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 use tiercert_crypto::{CheckedShare, Share};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{
-    AnswerGroup, BlockId, BlockParts, Condition, EvidenceRequest, Fact, FullProof, Hop, MergeRequest,
-    Message, NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route,
-    RoutedMessage, Scope, ShareRoute, SignedEvidence, SurveyOptions, SurveyStep, Transit,
+    AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockId, BlockParts, Condition, EvidenceRequest, Fact,
+    FullProof, Hop, LaneMessage, MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason,
+    RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedBatchHeader,
+    SignedEvidence, StripeLayout, SurveyOptions, SurveyStep, Transit,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, FullCertificate, Hash, Header, Height,
@@ -17,7 +18,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "2984771305a5938667bf0302db7cf3f571b987f58d7b17fc89e80aaaf3b87a3d"),
+    (5, "466c947eed2275c55178df20ed9340351a8bb7634ff8585c7e21fb7ddb5cbac2"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -51,6 +52,35 @@ fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep
 }
 
 /// Fields of one type have different values, so that their order matters.
+fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 5] {
+    let id = BatchId { source: ValidatorIndex(1), sequence: 2 };
+    let header = BatchHeader {
+        id,
+        view: View(3),
+        first_open: 4,
+        is_limited: true,
+        needs_acknowledgement: false,
+        waiting_entry_count: 5,
+        layout: StripeLayout::new(b"batch", 1, &["batch".into()]),
+        transits: vec![[6, 7]],
+        absent: Some(Bitmap::full(5)),
+    };
+    let (batch, stripes) =
+        (Arc::new(SignedBatchHeader { header, signature: ByteArray([8; _]) }), [0].into_iter().collect());
+    [
+        LaneMessage::Transactions { transactions: vec![transaction.clone()], is_blocked: true },
+        LaneMessage::Stripes(BatchStripes {
+            batch,
+            stripes: vec![(0, "batch".into())],
+            announced: stripes,
+            is_repair: true,
+        }),
+        LaneMessage::StripeRequest { id, stripes, is_query: true },
+        LaneMessage::Acknowledgement(9),
+        LaneMessage::Tip(10),
+    ]
+}
+
 fn build_samples() -> Vec<Message> {
     let (view, height, proposer, attempt) = (View(1), Height(2), ValidatorIndex(3), 4);
     let (block_hash, nonce, signature) = (ByteArray([5; _]), ByteArray([6; _]), ByteArray([7; _]));
@@ -179,6 +209,7 @@ fn build_samples() -> Vec<Message> {
         samples.push(Message::Transactions { transactions: vec![(32, transaction.clone())], hop });
         samples.push(Message::Nonce { nonce, hop });
     }
+    samples.extend(build_lane_messages(&transaction).map(Message::Lane));
     let steps = build_survey_steps(&path, &aggregate).into_iter();
     samples.extend(steps.map(|step| Message::Survey { step, certificates: vec![certificate.clone()] }));
     samples
