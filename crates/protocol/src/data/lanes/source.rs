@@ -36,7 +36,7 @@ const EXTRA_WINDOW_BYTES: usize = 32 << 10;
 const WINDOW_BATCH_COUNT: usize = 3;
 /// The window spans the longest round trip and this much queueing.
 const QUEUEING_US: u64 = 200_000;
-/// A lane stays limited for this long after its window was full.
+/// A lane stays limited for this long after an acknowledgement was late, or the blocks fell behind.
 const LIMITED_US: u64 = 1_000_000;
 /// The memory for waiting transactions, in multiples of `max_block_bytes`.
 const QUEUE_BLOCK_COUNT: usize = 8;
@@ -138,7 +138,17 @@ impl Source {
         self.quorum_tip != previous_tip
     }
 
+    /// Limits the lane while an acknowledgement is late. A full window is no such sign, since bursts fill it on idle links.
+    fn detect_queueing(&mut self, context: &Context) {
+        let oldest_asked_at_us = self.unacknowledged.iter().find_map(|batch| batch.asked_at_us);
+        let timeout_us = 2 * context.timeouts.delay_us + QUEUEING_US / 4;
+        if oldest_asked_at_us.is_some_and(|time_us| time_us + timeout_us < context.now.monotonic_us) {
+            self.limited_until_us = context.get_deadline_us(LIMITED_US);
+        }
+    }
+
     fn release_through(&mut self, sequence: Sequence, context: &Context) {
+        self.detect_queueing(context);
         while let Some(batch) = self.unacknowledged.pop_front_if(|batch| batch.sequence <= sequence) {
             self.acknowledged_bytes.add_bytes(batch.body_bytes, context.now.monotonic_us);
             (self.quorum_tip, self.progress_at_us) = (batch.sequence, context.now.monotonic_us);
@@ -182,15 +192,13 @@ impl Source {
         (self.acknowledged_bytes.sum_bytes(now_us) + EXTRA_WINDOW_BYTES).max(min_bytes)
     }
 
-    /// Returns the size of the next batch, or marks the lane as limited if the window has no room for it.
+    /// Returns the size of the next batch, if the window has room for it.
     fn find_room(&mut self, context: &Context) -> Option<usize> {
         let window_bytes = self.compute_window_bytes(context.now.monotonic_us);
         let room_bytes = window_bytes.saturating_sub(self.sum_unacknowledged_bytes());
         let batch_bytes =
             self.queue.get_total_bytes().min(MAX_BATCH_BYTES).min(window_bytes / WINDOW_BATCH_COUNT);
-        if room_bytes < batch_bytes {
-            self.limited_until_us = context.get_deadline_us(LIMITED_US);
-        }
+
         (room_bytes >= batch_bytes).then_some(batch_bytes)
     }
 
@@ -253,10 +261,8 @@ impl Source {
         let (layout, stripes) =
             StripeLayout::encode_batch(&payload, &config.parameters, count_batch_relays(&config.topology));
 
-        let oldest_asked_at_us = self.unacknowledged.iter().find_map(|batch| batch.asked_at_us);
-        let is_late =
-            oldest_asked_at_us.is_some_and(|time_us| time_us + 3 * context.timeouts.delay_us < now_us);
-        let is_limited = is_late || now_us < self.limited_until_us;
+        self.detect_queueing(context);
+        let is_limited = now_us < self.limited_until_us;
         let needs_acknowledgement =
             is_limited || self.sum_unacknowledged_bytes() + payload.len() > IDLE_WINDOW_BYTES / 2;
         if is_limited {
