@@ -18,11 +18,17 @@ fn two_processes_with_one_key_count_as_one_validator() {
         .replace(validator.api_url.trim_start_matches("http://"), &api_address)
         .replace("data_dir = \"data\"", "data_dir = \"twin\"");
     fs::write(validator.config.with_file_name("twin.toml"), twin_config).unwrap();
+    // Peers send to the twin only while the process at the listed address does not answer.
+    cluster.processes.pause(&[0]);
     let twin = cluster.workspace.spawn("node --config validators/0/twin.toml");
     wait_for_status(&format!("http://{api_address}"), |status| status.voting);
+    cluster.processes.resume(&[0]);
     let proof = cluster.save_transaction(1, "with twins");
     cluster.wait_for_metric("tiercert_duplicate_key{validator=\"0\"}", 1.0..);
     cluster.wait_for_log_line("is in use by two processes");
+    wait_for_status(&cluster.get_api_url(0), |status| {
+        status.state == State::Ready && status.preliminary_height > proof.finality.header.height
+    });
 
     // Three processes remain, but only two keys.
     cluster.processes.kill(&[2, 3]);
