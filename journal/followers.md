@@ -27,6 +27,10 @@ The first version passed the process tests. The deterministic tests (`crates/sim
 
 The block of 1.5 MB now arrives at the third attempt.
 
+Seed 94 then showed an upstream whose lag let readiness expire before each block, and restart the term after it. Three expiries now end a stream.
+In a run that killed a region, its follower stayed on a remote upstream for good. It now returns to an earlier upstream that proves to be ahead. One that serves receipts
+and withholds saved certificates causes refusals at each return, so the delay between returns doubles.
+
 ## Speed
 
 The goal was a catch-up at 50 times the chain's rate, in 512 MB. One thread with one pairing check for each block reached 174, 208, 218 and 222 times, in 31 to 33 MB,

@@ -1,7 +1,8 @@
 //! Chooses the upstream that serves the stream, and a second one that gets nonces too.
 //!
 //! The stream moves to the second upstream once that one's receipts show it to be ahead. It moves to the next upstream
-//! after a failure, and after a term in which the follower was neither ready nor catching up.
+//! after a failure, and after a term in which the follower was neither ready nor catching up. It returns to an earlier
+//! upstream of the list once that is ahead again.
 
 use crate::time::Timers;
 
@@ -15,6 +16,12 @@ const MIN_FRAME_TIMEOUT_US: u64 = 4_000_000;
 const MAX_FRAME_TIMEOUT_US: u64 = 64_000_000;
 /// The stream moves after this many blocks in a row that another upstream had much earlier.
 const MAX_LATE_BLOCK_COUNT: usize = 8;
+/// A stream ends once readiness has expired this often on it, as it does before each block of a lagging upstream.
+const MAX_EXPIRY_COUNT: usize = 3;
+/// After this long on one stream, an upstream that is earlier in the list needs only to be ahead at all. The time doubles
+/// with each such return, since that upstream may serve receipts and withhold its stream.
+const MIN_RETURN_DELAY_US: u64 = 30_000_000;
+const MAX_RETURN_DELAY_US: u64 = 960_000_000;
 
 pub struct Failover {
     upstream_count: usize,
@@ -25,6 +32,10 @@ pub struct Failover {
     open_at_us: Option<u64>,
     opened_at_us: u64,
     late_block_count: usize,
+    expiry_count: usize,
+    return_delay_us: u64,
+    /// When `second` last started again at the top of the list.
+    second_reset_at_us: u64,
     /// The streams that have ended since the last progress.
     failure_count: usize,
     /// When the stream was opened, or last made progress.
@@ -47,6 +58,9 @@ impl Failover {
             open_at_us: Some(0),
             opened_at_us: 0,
             late_block_count: 0,
+            expiry_count: 0,
+            return_delay_us: MIN_RETURN_DELAY_US,
+            second_reset_at_us: 0,
             failure_count: 0,
             progress_at_us: 0,
             frame_start_us: 0,
@@ -66,7 +80,7 @@ impl Failover {
         let is_due = self.open_at_us.take_if(|time_us| timers.poll(*time_us)).is_some();
         if is_due {
             (self.progress_at_us, self.frame_start_us) = (timers.now.monotonic_us, timers.now.monotonic_us);
-            (self.opened_at_us, self.late_block_count) = (timers.now.monotonic_us, 0);
+            (self.opened_at_us, self.late_block_count, self.expiry_count) = (timers.now.monotonic_us, 0, 0);
             self.start_term(tip_time_ms, timers.now.monotonic_us);
         }
         is_due
@@ -110,18 +124,35 @@ impl Failover {
         }
     }
 
-    /// Notes that `upstream` was the first to prove, at `proven_at_us`, that it had the block which has just arrived.
+    /// Takes the time at which the second upstream proved that it had the block which has just arrived, if it did.
     /// Returns whether the stream must move to it.
-    pub fn record_lead(&mut self, upstream: usize, proven_at_us: u64, max_lag_us: u64, now_us: u64) -> bool {
-        let is_late = upstream != self.current && proven_at_us.max(self.opened_at_us) + max_lag_us < now_us;
-        self.late_block_count = if is_late { self.late_block_count + 1 } else { 0 };
-        self.late_block_count >= MAX_LATE_BLOCK_COUNT
+    pub fn record_lead(&mut self, proven_at_us: Option<u64>, max_lag_us: u64, now_us: u64) -> bool {
+        let proven_at_us = proven_at_us.filter(|_| self.second != self.current);
+        let is_late =
+            proven_at_us.is_some_and(|time_us| time_us.max(self.opened_at_us) + max_lag_us < now_us);
+        let is_preferred = proven_at_us.is_some()
+            && self.second < self.current
+            && now_us >= self.opened_at_us + self.return_delay_us;
+        self.late_block_count = if is_late || is_preferred { self.late_block_count + 1 } else { 0 };
+        let must_move = self.late_block_count >= MAX_LATE_BLOCK_COUNT;
+        if must_move && is_preferred {
+            self.return_delay_us = MAX_RETURN_DELAY_US.min(2 * self.return_delay_us);
+        }
+        must_move
     }
 
-    /// Notes that a recent block has been saved.
-    pub fn record_readiness(&mut self, tip_time_ms: u64, now_us: u64) {
+    /// Notes that a recent block has been saved, and whether the previous one had expired.
+    pub fn record_readiness(&mut self, has_expired: bool, tip_time_ms: u64, now_us: u64) {
+        self.expiry_count += usize::from(has_expired);
+        if self.current > 0 && now_us >= self.second_reset_at_us + MIN_RETURN_DELAY_US {
+            (self.second, self.second_reset_at_us) = (0, now_us);
+        }
         self.frame_timeout_us = MIN_FRAME_TIMEOUT_US;
         self.start_term(tip_time_ms, now_us);
+    }
+
+    pub fn has_expired_repeatedly(&self) -> bool {
+        self.expiry_count >= MAX_EXPIRY_COUNT
     }
 
     fn start_term(&mut self, tip_time_ms: u64, now_us: u64) {

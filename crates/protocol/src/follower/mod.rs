@@ -101,7 +101,7 @@ impl Follower {
     }
 
     fn handle_frames(&mut self, now_us: u64) -> Result<(), StreamError> {
-        let mut lead = None;
+        let mut must_move = false;
         while let Some(frame) = self.decoder.take_frame()? {
             if let Frame::Error(message) = &frame {
                 self.close_stream(
@@ -121,16 +121,16 @@ impl Follower {
                 self.failover.record_progress(now_us);
             }
             for block in std::mem::take(&mut self.replica.nonce_roots) {
-                (lead, self.block_at_us) = (self.nonces.record_final(block), Some(now_us));
+                let proven_at_us = self.nonces.record_final(block, self.failover.second);
+                must_move |= self.failover.record_lead(proven_at_us, self.get_max_lag_us(), now_us);
+                self.block_at_us = Some(now_us);
             }
         }
         if self.decoder.get_buffered_bytes() > 0 {
             self.failover.record_partial_frame(self.replica.get_tip_time_ms(), now_us);
         }
-        if let Some(lead) = lead
-            && self.failover.record_lead(lead.upstream, lead.time_us, self.get_max_lag_us(), now_us)
-        {
-            self.close_stream(Some(lead.upstream), "another upstream has each block earlier", now_us);
+        if must_move {
+            self.close_stream(Some(self.failover.second), "another upstream has each block earlier", now_us);
         }
         Ok(())
     }
@@ -184,11 +184,13 @@ impl Follower {
         // A claim may be false, so it counts only once the next block is overdue. Only the second upstream's counts,
         // or two liars could pass the stream to each other.
         let due_at_us = self.failover.progress_at_us + 1000 * self.genesis.block_interval_ms;
-        if let Some(lead) = self.nonces.find_claimed_lead(self.failover.second)
-            && lead.upstream != self.failover.current
-            && timers.poll(lead.time_us.max(due_at_us) + max_lag_us)
+        if let Some(claimed_at_us) = self.nonces.find_claim_time_us(self.failover.second)
+            && self.failover.second != self.failover.current
+            && timers.poll(claimed_at_us.max(due_at_us) + max_lag_us)
         {
-            self.close_stream(Some(lead.upstream), "another upstream reports a later block", now_us);
+            self.close_stream(Some(self.failover.second), "another upstream reports a later block", now_us);
+        } else if self.failover.has_expired_repeatedly() {
+            self.close_stream(None, "its blocks repeatedly arrive too late", now_us);
         } else if self.failover.poll_term(term_us, self.replica.get_tip_time_ms(), timers) {
             let reason = format!("it has delivered no recent saved block for {} ms", term_us / 1000);
             self.close_stream(None, &reason, now_us);
@@ -205,8 +207,10 @@ impl Follower {
         );
         let ready_until_us = self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us);
         let is_fresh = !timers.poll(ready_until_us);
-        if std::mem::replace(&mut self.ready_until_us, ready_until_us) < ready_until_us && is_fresh {
-            self.failover.record_readiness(replica.get_tip_time_ms(), now.monotonic_us);
+        let previous_until_us = std::mem::replace(&mut self.ready_until_us, ready_until_us);
+        if previous_until_us < ready_until_us && is_fresh {
+            let has_expired = previous_until_us <= now.monotonic_us;
+            self.failover.record_readiness(has_expired, replica.get_tip_time_ms(), now.monotonic_us);
         }
         // The last blocks before a halt were recent on arrival, and those of a catch-up are not.
         let is_catching_up = self.block_at_us.is_none_or(|time_us| time_us >= ready_until_us)

@@ -26,13 +26,6 @@ struct Claim {
     arrived_at_us: u64,
 }
 
-/// Evidence that `upstream` had a block at `time_us`, before this follower.
-#[derive(Clone, Copy)]
-pub struct Lead {
-    pub upstream: usize,
-    pub time_us: u64,
-}
-
 pub struct Nonces {
     key: NonceKey,
     pub relay: NonceRelay,
@@ -98,14 +91,15 @@ impl Nonces {
         self.first_covered_epoch = Some(self.first_covered_epoch.unwrap_or(block.epoch).min(block.epoch));
     }
 
-    /// Returns the earliest claim that `block` proves.
-    pub fn record_final(&mut self, block: NonceRoot) -> Option<Lead> {
+    /// Returns the arrival time of the earliest claim of `upstream` that `block` proves.
+    pub fn record_final(&mut self, block: NonceRoot, upstream: usize) -> Option<u64> {
         self.relay.record_final(block.height, block.root);
         self.roots.truncate(MAX_ROOT_COUNT - 1);
         self.roots.push_front(block);
         let proven = Vec::from_iter(self.claims.extract_if(.., |claim| claim.root == block.root));
         proven.iter().for_each(|claim| self.record_covered(block, claim.issued_at_us));
-        proven.first().map(|claim| Lead { upstream: claim.upstream, time_us: claim.arrived_at_us })
+        let claim = proven.iter().find(|claim| claim.upstream == upstream)?;
+        Some(claim.arrived_at_us)
     }
 
     /// Applies the saved height, and drops what is disproved, or was issued before `min_issue_time_us`.
@@ -122,9 +116,9 @@ impl Nonces {
             .retain(|claim| claim.height > preliminary_height && claim.issued_at_us >= min_issue_time_us);
     }
 
-    /// Returns the earliest unverified claim of a later block by `upstream`.
-    pub fn find_claimed_lead(&self, upstream: usize) -> Option<Lead> {
+    /// Returns the arrival time of the earliest unverified claim of a later block by `upstream`.
+    pub fn find_claim_time_us(&self, upstream: usize) -> Option<u64> {
         let claim = self.claims.iter().find(|claim| claim.upstream == upstream)?;
-        Some(Lead { upstream, time_us: claim.arrived_at_us })
+        Some(claim.arrived_at_us)
     }
 }

@@ -87,6 +87,29 @@ fn endless_frame_keeps_a_follower_for_5_s() {
 }
 
 #[test]
+fn follower_leaves_an_upstream_that_keeps_it_ready_only_part_of_the_time() {
+    let lagging = Upstream::Replaying { lag_us: 2_700_000 };
+    let mut cluster = start_follower(5000, &[lagging, lagging, Upstream::Correct]);
+    assert_ready_after(&mut cluster, 12_000, lagging);
+    run_random_faults(94);
+}
+
+#[test]
+fn follower_returns_to_its_first_upstream_and_ever_more_rarely_to_a_faulty_one() {
+    for (first, duration_ms, expected) in
+        [(Upstream::Correct, 40_000, (0, 3)), (Upstream::WithholdingSaved, 200_000, (1, 6))]
+    {
+        let mut cluster =
+            start_follower(0, &[Upstream::Unreachable, Upstream::Replaying { lag_us: 100_000 }]);
+        cluster.run_for(3000);
+        cluster.nodes[0].upstreams[0] = first;
+        cluster.run_for(duration_ms);
+        let node = &cluster.nodes[0];
+        assert_eq!((node.follower.get_statistics().current_upstream, node.open_count), expected, "{first:?}");
+    }
+}
+
+#[test]
 fn silent_only_upstream_is_redialled_and_the_follower_refuses() {
     let mut cluster = start_follower(0, &[Upstream::Correct]);
     cluster.run_for(3000);
