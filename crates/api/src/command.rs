@@ -31,6 +31,8 @@ pub enum Command {
         client: ClientId,
         reply: oneshot::Sender<std::result::Result<(), Refusal>>,
     },
+    /// Stops forwarding a transaction that has failed a recheck of the application.
+    Evict(Hash),
     /// Passes a follower's nonce towards the next blocks. `reply` must be dropped if none covers it in time.
     RelayNonce {
         nonce: Hash,
@@ -64,14 +66,23 @@ impl CommandSender {
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         self.send(build_command(sender)).await?;
-        match timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), receiver).await {
-            Ok(reply) => reply.map_err(|_| ApiError::from_shutdown()),
-            Err(_) => Err(ErrorCode::Timeout
-                .with_message("the protocol thread did not reply in time; the outcome is unknown")),
-        }
+        wait_for_reply("the protocol thread", deadline, receiver).await
     }
 
     pub async fn get_diagnostics(&self) -> Result<Diagnostics> {
         self.call(Instant::now(), |reply| Command::GetDiagnostics { reply }).await
+    }
+}
+
+/// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later. `sender` is for the message of a timeout.
+pub(crate) async fn wait_for_reply<T>(
+    sender: &str,
+    deadline: Instant,
+    reply: oneshot::Receiver<T>,
+) -> Result<T> {
+    match timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), reply).await {
+        Ok(reply) => reply.map_err(|_| ApiError::from_shutdown()),
+        Err(_) => Err(ErrorCode::Timeout
+            .with_message(format!("{sender} did not reply in time; the outcome is unknown"))),
     }
 }

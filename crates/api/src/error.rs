@@ -7,8 +7,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use tiercert_application::{CheckError, RequestError};
 use tiercert_types::{NotReadyReason, Refusal, State};
 use utoipa::ToSchema;
+
+/// An application's text is cut to this length, so that an error response stays small.
+const MAX_CHECK_TEXT_CHARACTERS: usize = 512;
 
 pub(crate) type Result<T> = std::result::Result<T, ApiError>;
 
@@ -50,7 +54,7 @@ impl ErrorCode {
     }
 
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
-        ApiError { error: ErrorDetail { code: self, message: message.into() } }
+        ApiError { error: ErrorDetail { code: self, message: message.into(), check: None } }
     }
 }
 
@@ -66,6 +70,17 @@ pub(crate) struct ApiError {
 pub(crate) struct ErrorDetail {
     code: ErrorCode,
     message: String,
+    /// Present if the application has rejected the transaction. It proves nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    check: Option<Box<CheckRejection>>,
+}
+
+/// The response of CheckTx.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+struct CheckRejection {
+    code: u32,
+    codespace: String,
+    log: String,
 }
 
 impl ApiError {
@@ -107,6 +122,34 @@ impl From<Refusal> for ApiError {
             Refusal::Syncing | Refusal::NoUpstream => ErrorCode::Syncing,
         };
         code.with_message(refusal.to_string())
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let code = match error {
+            RequestError::NotReady => ErrorCode::Syncing,
+            RequestError::Overloaded => ErrorCode::Overloaded,
+            RequestError::UnprovableHeight(_) => ErrorCode::InvalidRequest,
+        };
+        code.with_message(error.to_string())
+    }
+}
+
+impl From<CheckError> for ApiError {
+    fn from(error: CheckError) -> Self {
+        let truncate = |text: &str| String::from_iter(text.chars().take(MAX_CHECK_TEXT_CHARACTERS));
+        match &error {
+            CheckError::Request(error) => error.clone().into(),
+            CheckError::TooMuchGas { .. } => ErrorCode::TooLarge.with_message(error.to_string()),
+            CheckError::Rejected { code, codespace, log } => {
+                let mut response = ErrorCode::InvalidRequest.with_message(truncate(&error.to_string()));
+                let check =
+                    CheckRejection { code: *code, codespace: truncate(codespace), log: truncate(log) };
+                response.error.check = Some(Box::new(check));
+                response
+            }
+        }
     }
 }
 

@@ -8,12 +8,13 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tiercert_application::Application;
 use tiercert_storage::Reader;
 use tiercert_types::{
     Aggregate, Block, Epoch, EpochInfo, EpochStart, Finality, FullCertificate, Genesis, Hash, Header, Health,
@@ -132,6 +133,8 @@ pub struct Ledger {
     pub(crate) latencies: Latencies,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     chain: Mutex<Chain>,
+    /// Its thread reads from this ledger, so a strong reference would keep both alive.
+    application: OnceLock<Weak<Application>>,
 }
 
 impl Ledger {
@@ -157,6 +160,7 @@ impl Ledger {
             latencies: Latencies::new(&clock),
             clock,
             transaction_index,
+            application: OnceLock::new(),
             chain: Mutex::new(Chain {
                 heights: [tip_height, tip_height, saved_height],
                 next_slot_time_ms,
@@ -199,12 +203,31 @@ impl Ledger {
 
     /// Panics unless `height` follows the full height and is preliminary.
     pub fn publish_full(&self, height: Height, full: FullCertificate) {
+        let block = self.get_recent_block(height);
         self.advance_level(Level::Full, height, |chain| {
             assert_eq!(height, chain.get_height(Level::Full) + 1, "full heights must be consecutive");
             let finality =
                 chain.get_entry(&chain.finalities, height).expect("a full height must be preliminary");
             finality.full.get_or_init(|| full);
         });
+        if let Some((application, counters)) =
+            self.get_application().zip(block.and_then(|block| block.commitments.application))
+        {
+            application.set_progress(counters.into());
+        }
+    }
+
+    /// From now on, `application` learns of each full block.
+    pub(crate) fn attach_application(&self, application: &Arc<Application>) {
+        self.application.set(Arc::downgrade(application)).expect("a node has one application");
+    }
+
+    pub(crate) fn is_execution_stalled(&self) -> bool {
+        self.chain.lock().blocks.back().is_some_and(|block| block.commitments.is_execution_stalled())
+    }
+
+    fn get_application(&self) -> Option<Arc<Application>> {
+        self.application.get()?.upgrade()
     }
 
     /// Panics if `saved` is below the saved height or above the full height.
@@ -272,6 +295,7 @@ impl Ledger {
 
     /// Both describe the same instant.
     pub(crate) fn get_progress_and_status(&self) -> (Progress, Status) {
+        let application = self.get_application().map(|application| application.get_summary());
         let chain = self.chain.lock();
         let (progress, health) = (chain.get_progress(), &chain.health);
         let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
@@ -302,6 +326,7 @@ impl Ledger {
             clock_error_ms: if chain.is_health_expired() { 0 } else { health.clock_error_ms },
             vote_log: chain.health_updated_at.map(|_| health.vote_log),
             drain: health.drain,
+            application,
         };
         if status.role == Role::Follower {
             (status.down_validators, status.quorum_margin, status.vote_log) = Default::default();

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod application;
 mod block_layout;
 mod browser;
 mod budget;
@@ -39,6 +40,7 @@ mod stream;
 mod uploads;
 mod waits;
 
+pub use application::ApplicationHost;
 pub use command::Command;
 pub use ledger::Ledger;
 pub use server::serve;

@@ -14,7 +14,7 @@ use prometheus_client::{
 };
 use serde::Serialize;
 use tiercert_types::{
-    EpochInfo, Level, NotReadyReason, Role, State, Status,
+    ApplicationState, ApplicationStatus, EpochInfo, Level, NotReadyReason, Role, State, Status,
     development::{FollowerStatistics, PeerPath, Statistics, TransportStatistics},
 };
 
@@ -42,6 +42,7 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
     let own_registry = registry.sub_registry_with_prefix("tiercert");
     let status = api.ledger.get_status();
     register_chain(own_registry, api, &status);
+    status.application.inspect(|application| register_application(own_registry, application));
     register_health(own_registry, api, &status);
     register_http(own_registry, api);
     let is_responsive = ConstGauge::new(u64::from(statistics.is_some()));
@@ -134,6 +135,23 @@ fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
             ("epoch", "The latest epoch that the node has entered", status.epoch),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
+        ],
+    );
+}
+
+fn register_application(registry: &mut Registry, status: &ApplicationStatus) {
+    let states = ApplicationState::ALL.map(|state| (get_variant_name(state), (status.state == state).into()));
+    let help = "1 for the application's state, 0 for the others";
+    registry.register("application_state", help, build_gauges("state", states));
+    register_gauges(
+        registry,
+        [
+            ("app_height", "The last block that the application has committed", status.app_height),
+            (
+                "certified_app_height",
+                "The last block whose results are certified",
+                status.certified_app_height,
+            ),
         ],
     );
 }

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use crate::{
+    application::ApplicationHost,
     command::Command,
     connection::{Connection, handle_request},
     forwarded::{find_forwarded_address, is_trusted},
@@ -48,6 +49,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub async fn serve(
     listener: std::net::TcpListener,
     ledger: Arc<Ledger>,
+    application: Option<Arc<ApplicationHost>>,
     commands: mpsc::Sender<Command>,
     limits: Limits,
     trusted_proxies: Vec<IpAddr>,
@@ -56,7 +58,7 @@ pub async fn serve(
     listener.set_nonblocking(true)?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     let listener = TcpListener::from_std(listener)?;
-    let api = Arc::new(ApiState::new(ledger, commands, limits));
+    let api = Arc::new(ApiState::new(ledger, application, commands, limits));
     let mut server = Server::new(api.clone(), trusted_proxies.into());
     let run = async {
         tokio::select! {

@@ -7,11 +7,13 @@ use tiercert_types::Limits;
 use tokio::sync::{Notify, mpsc};
 
 use crate::{
+    application::ApplicationHost,
     budget::Budget,
     command::{Command, CommandSender},
     documents::Documents,
-    error::ErrorCode,
+    error::{ErrorCode, Result},
     history::History,
+    jobs::JobQueue,
     ledger::Ledger,
     memory::ConnectionMemory,
     nonces::NonceBatcher,
@@ -34,6 +36,10 @@ const REPLAY_BYTES_DIVISOR: usize = 8;
 
 pub(crate) struct ApiState {
     pub ledger: Arc<Ledger>,
+    pub application: Option<Arc<ApplicationHost>>,
+    /// The unread result lists and query responses.
+    pub application_bytes: Arc<Budget>,
+    pub result_list_jobs: JobQueue,
     pub limits: Limits,
     pub commands: CommandSender,
     pub history: History,
@@ -68,7 +74,12 @@ fn compute_connection_limit(max_connections: usize, descriptor_limit: u64, valid
 }
 
 impl ApiState {
-    pub fn new(ledger: Arc<Ledger>, commands: mpsc::Sender<Command>, limits: Limits) -> Self {
+    pub fn new(
+        ledger: Arc<Ledger>,
+        application: Option<Arc<ApplicationHost>>,
+        commands: mpsc::Sender<Command>,
+        limits: Limits,
+    ) -> Self {
         let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         let connection_limit = compute_connection_limit(
             limits.max_connections,
@@ -80,6 +91,9 @@ impl ApiState {
         let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
         Self {
             start_time_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            application,
+            application_bytes: Budget::new("bytes of unread results and queries", limits.max_response_bytes),
+            result_list_jobs: JobQueue::new("result lists"),
             commands: CommandSender(commands),
             history: History::new(ledger.clone()),
             documents: Documents::new(ledger.clone(), limits.max_response_bytes - max_replay_bytes),
@@ -101,6 +115,12 @@ impl ApiState {
             ledger,
             limits,
         }
+    }
+
+    pub fn get_application(&self) -> Result<&ApplicationHost> {
+        self.application.as_deref().ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message("this chain has no application, and so no results")
+        })
     }
 }
 

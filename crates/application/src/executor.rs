@@ -99,7 +99,7 @@ impl Executor<'_> {
         let mut mempool =
             mempool.map_err(|_| Failure::Timeout { call: "CheckTx", timeout: response_timeout })?;
         let retain_height = self.commit_block().await?;
-        mempool.apply_commit(&input);
+        mempool.apply_commit(&input, &std::mem::take(&mut shared.withdrawn_ids.lock()));
 
         let cost = ExecutionCost {
             transaction_count: vote.execution.transaction_count,

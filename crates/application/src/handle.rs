@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use tiercert_types::{
-    ApplicationEvent, Execution, ExecutionProof, Hash, ResultProof, SUCCESS_CODE, Transaction,
-    TransactionResult, build_results_tree, merkle,
+    ApplicationEvent, ApplicationStatus, Execution, ExecutionProof, Hash, ResultProof, SUCCESS_CODE,
+    Transaction, TransactionResult, build_results_tree, merkle,
 };
 use tokio::{
     sync::{
@@ -62,7 +62,8 @@ impl Application {
             io::Error::new(error.kind(), format!("cannot create {}: {error}", directory.display()))
         })?;
         let status = watch::Sender::new(Status { progress, ..Status::default() });
-        let shared = Arc::new(Shared { options, node, results_log, status });
+        let shared =
+            Arc::new(Shared { options, node, results_log, status, withdrawn_ids: Default::default() });
         let (queue_sender, queues) = watch::channel(None);
         let supervisor =
             Supervisor { shared: shared.clone(), queues: queue_sender, mempool: Default::default() };
@@ -105,6 +106,16 @@ impl Application {
         self.shared.status.borrow().clone()
     }
 
+    /// Returns the part of the status that clients see.
+    pub fn get_summary(&self) -> ApplicationStatus {
+        let status = self.shared.status.borrow();
+        ApplicationStatus {
+            state: status.get_state(),
+            app_height: status.app_height,
+            certified_app_height: status.progress.certified_app_height,
+        }
+    }
+
     pub fn subscribe_to_status(&self) -> watch::Receiver<Status> {
         self.shared.status.subscribe()
     }
@@ -119,6 +130,7 @@ impl Application {
         transaction: Transaction,
         on_outcome: impl FnOnce(Result<u64, CheckError>) + Send + 'static,
     ) {
+        self.shared.withdrawn_ids.lock().remove(&id);
         let mut reply = Reply(Some(Box::new(on_outcome)));
         let byte_count = u32::try_from(transaction.payload.len() + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX);
         match (self.get_ready_queues(), self.mempool_bytes.clone().try_acquire_many_owned(byte_count)) {
@@ -128,6 +140,11 @@ impl Application {
             (Ok(_), Err(_)) => reply.send(Err(RequestError::Overloaded.into())),
             (Err(error), _) => reply.send(Err(error.into())),
         }
+    }
+
+    /// Ends the rechecks of an accepted transaction that the node has refused, unless it is checked again.
+    pub fn withdraw_transaction(&self, id: Hash) {
+        self.shared.withdrawn_ids.lock().insert(id);
     }
 
     /// A query of height 0 needs a ready application, and first waits until that has executed the stored blocks. With

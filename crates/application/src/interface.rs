@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use tiercert_types::{Block, Execution, GenesisApplication, Hash, TransportKey};
+use tiercert_types::{ApplicationCounters, Block, Execution, GenesisApplication, Hash, TransportKey};
 
 use crate::{abci::Address, genesis::ApplicationGenesis, process::ApplicationCommand};
 
@@ -36,6 +36,12 @@ impl Options {
 pub struct Progress {
     pub stored_app_height: u64,
     pub certified_app_height: u64,
+}
+
+impl From<ApplicationCounters> for Progress {
+    fn from(counters: ApplicationCounters) -> Self {
+        Self { stored_app_height: counters.app_height, certified_app_height: counters.certified_app_height }
+    }
 }
 
 #[derive(Clone, Debug)]

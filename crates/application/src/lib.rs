@@ -35,4 +35,5 @@ pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
 pub use interface::{ApplicationBlock, Node, Options, Progress, ReadError};
 pub use process::{ApplicationCommand, CommandError};
-pub use status::{ApplicationState, ExecutionCost, Status};
+pub use status::{ExecutionCost, Status};
+pub use tiercert_types::ApplicationState;

@@ -72,10 +72,10 @@ impl Mempool {
         mem::swap(&mut self.checked, &mut self.stale);
     }
 
-    /// Removes the transactions of a committed block, and those that no later block can include.
-    pub fn apply_commit(&mut self, input: &ApplicationBlock) {
+    /// Removes the transactions of a committed block, the withdrawn ones, and those that no later block can include.
+    pub fn apply_commit(&mut self, input: &ApplicationBlock, withdrawn_ids: &HashSet<Hash>) {
         self.restart_recheck();
-        for id in &input.block.transaction_ids {
+        for id in input.block.transaction_ids.iter().chain(withdrawn_ids) {
             self.gas_by_id.remove(id);
         }
         self.stale.retain(|entry| {

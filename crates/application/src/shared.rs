@@ -1,8 +1,9 @@
 //! The state that the application's thread shares with the callers.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use tiercert_types::Execution;
+use parking_lot::Mutex;
+use tiercert_types::{Execution, Hash};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -20,6 +21,8 @@ pub(crate) struct Shared {
     pub node: Arc<dyn Node>,
     pub results_log: ResultsLog,
     pub status: watch::Sender<Status>,
+    /// The accepted transactions that the next Commit removes from the mempool.
+    pub withdrawn_ids: Mutex<HashSet<Hash>>,
 }
 
 impl Shared {

@@ -2,21 +2,12 @@
 
 use std::time::Duration;
 
-use tiercert_types::{ExecutionVote, MAX_UNCERTIFIED_COUNT};
+use tiercert_types::{ApplicationState, ExecutionVote, MAX_UNCERTIFIED_COUNT};
 
 use crate::interface::Progress;
 
 /// The chain has at most this many uncertified application blocks, so an application that lags more is behind a quorum.
 const MAX_READY_LAG: u64 = MAX_UNCERTIFIED_COUNT;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ApplicationState {
-    Ready,
-    /// The application is behind the stored blocks, or ahead of the certified ones at its handshake.
-    Replaying,
-    Disconnected,
-    Diverged,
-}
 
 /// What a block took, from the read of the block to the end of Commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

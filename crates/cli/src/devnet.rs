@@ -13,8 +13,8 @@ use signal_hook::consts::SIGHUP;
 use tiercert_bench::scenario::Scenario;
 use tiercert_client::Height;
 use tiercert_devnet::{
-    Cluster, ClusterSpec, DevnetDirectory, Error, Layout, MAX_FOLLOWER_COUNT, PortRange, check_resources,
-    fetch_diagnostics, fetch_status, is_hangup_ignored,
+    ApplicationSpec, Cluster, ClusterSpec, DevnetDirectory, Error, Layout, MAX_FOLLOWER_COUNT, PortRange,
+    check_resources, fetch_diagnostics, fetch_status, is_hangup_ignored,
 };
 use tiercert_types::ValidatorIndex;
 use tiercert_types::{State, Status};
@@ -43,6 +43,12 @@ pub struct DevnetArguments {
     /// The number of followers. Follower j gets the index N+j and the API port P+2N+j [default: that of DIR, else of the scenario, else 0].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=MAX_FOLLOWER_COUNT as i64))]
     followers: Option<u16>,
+    /// The ABCI application that each node runs as its child. {address}, {port} and {directory} are replaced.
+    #[arg(long, value_name = "COMMAND")]
+    application_command: Option<String>,
+    /// The application's CometBFT genesis [default: one without app_state].
+    #[arg(long, value_name = "FILE", requires = "application_command")]
+    application_genesis: Option<PathBuf>,
     /// The directory of the chain. If it holds one already, that chain resumes.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
@@ -80,7 +86,15 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         );
     }
     let base_port = stored_spec.as_ref().map_or(arguments.base_port, get_base_port);
-    let ports = PortRange::reserve(2 * validator_count + follower_count, base_port)?;
+    let mut application =
+        stored_spec.as_ref().map_or_else(|| build_application(&arguments), |spec| spec.application.clone());
+    let needs_ports =
+        application.as_ref().is_some_and(|application| ApplicationSpec::needs_ports(&application.command));
+    let node_port_count = 2 * validator_count + follower_count;
+    let ports = PortRange::reserve(node_port_count + usize::from(needs_ports) * node_count, base_port)?;
+    if let Some(application) = &mut application {
+        application.base_port = needs_ports.then(|| ports.get_port(node_port_count));
+    }
     let layout = if let Some(spec) = &stored_spec {
         info!("resuming the chain of {validator_count} validators in {}", arguments.dir.display());
         let layout = Layout::read(&arguments.dir, spec, &spec.get_indices())?;
@@ -93,8 +107,11 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
             "creating {validator_count} validators with share width {share_width} in {}",
             arguments.dir.display()
         );
-        let mut spec =
-            ClusterSpec { share_width, ..ClusterSpec::new_local(scenario.assign_regions(), &ports) };
+        let mut spec = ClusterSpec {
+            share_width,
+            application,
+            ..ClusterSpec::new_local(scenario.assign_regions(), &ports)
+        };
         spec.add_local_followers(
             (0..follower_count).map(|offset| ports.get_port(2 * validator_count + offset)),
         );
@@ -147,8 +164,24 @@ fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
     Ok(scenario)
 }
 
+fn build_application(arguments: &DevnetArguments) -> Option<ApplicationSpec> {
+    let (genesis, command) = (arguments.application_genesis.clone(), arguments.application_command.clone()?);
+    Some(ApplicationSpec { genesis, command, base_port: None })
+}
+
 fn get_base_port(spec: &ClusterSpec) -> Option<u16> {
     spec.validators.first().map(|validator| validator.api_address.port())
+}
+
+fn is_same_application(
+    requested: &ApplicationSpec,
+    spec: &ClusterSpec,
+    directory: &Path,
+) -> anyhow::Result<bool> {
+    let stored = tiercert_config::read_genesis(&directory.join(tiercert_config::GENESIS_FILE))?.application;
+    let genesis_hash = requested.read_genesis()?.build_settings().genesis_hash;
+    Ok(spec.application.as_ref().is_some_and(|application| application.command == requested.command)
+        && stored.is_some_and(|stored| requested.genesis.is_none() || stored.genesis_hash == genesis_hash))
 }
 
 /// Refuses a flag that contradicts the chain in the directory.
@@ -175,6 +208,10 @@ fn check_resumption(
         && requested != stored
     {
         format!("base port {stored}, not {requested}")
+    } else if let Some(requested) = build_application(arguments)
+        && !is_same_application(&requested, spec, &arguments.dir)?
+    {
+        "no application, or one with another command or genesis".to_owned()
     } else if arguments.scenario.is_some() && !is_scenario_matching {
         "other regions, delays or protocol settings than the scenario".to_owned()
     } else {

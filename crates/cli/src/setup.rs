@@ -6,8 +6,8 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_config::{
-    AddressChange, CONFIG_FILE, ChainSettings, EntryLabels, FollowerOptions, GENESIS_FILE, InitOptions,
-    ROSTER_ENTRY_FILE,
+    AddressChange, ApplicationConfig, ApplicationGenesisFile, CONFIG_FILE, ChainSettings, EntryLabels,
+    FollowerOptions, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
 };
 use tiercert_dkg::RegionMargin;
 use tiercert_types::Parameters;
@@ -56,6 +56,9 @@ pub struct GenesisArguments {
     /// The longest expected one-way delay between two validators. All timeouts derive from it.
     #[arg(long, default_value_t = Parameters::default().max_delay_ms, value_name = "MS")]
     max_delay_ms: u64,
+    /// The CometBFT genesis of the ABCI application that every node runs. A chain cannot add one later.
+    #[arg(long, value_name = "FILE")]
+    application_genesis: Option<PathBuf>,
     /// Allow baseline modes, emulated delays and fault injection through the HTTP API.
     #[arg(long)]
     development: bool,
@@ -87,9 +90,36 @@ pub struct InitArguments {
     /// The address that the HTTP API binds [default: 127.0.0.1:8600].
     #[arg(long, value_name = "IP:PORT")]
     api_address: Option<SocketAddr>,
+    #[command(flatten)]
+    application: ApplicationArguments,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Args)]
+struct ApplicationArguments {
+    /// On a chain with an application: the file that the dealer passed to `genesis`.
+    #[arg(long, value_name = "FILE")]
+    application_genesis: Option<PathBuf>,
+    /// Where the application listens: tcp://HOST:PORT, or unix://PATH relative to DIR [default: unix://app.sock].
+    #[arg(long, value_name = "ADDRESS", requires = "application_genesis")]
+    application_address: Option<String>,
+    /// Run the application as a child of the node. {address}, {port} and {directory} are replaced.
+    #[arg(long, value_name = "COMMAND", requires = "application_genesis")]
+    application_command: Option<String>,
+}
+
+impl ApplicationArguments {
+    fn into_config(self) -> Option<ApplicationConfig> {
+        let default = ApplicationConfig::default();
+        Some(ApplicationConfig {
+            genesis: self.application_genesis?,
+            address: self.application_address.unwrap_or(default.address),
+            command: self.application_command,
+            ..default
+        })
+    }
 }
 
 #[derive(Args)]
@@ -138,7 +168,10 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
 
 pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let application =
+        arguments.application_genesis.as_deref().map(ApplicationGenesisFile::read).transpose()?;
     let settings = ChainSettings {
+        application: application.map(|file| file.build_settings()),
         genesis_time_ms: arguments.genesis_time_ms.unwrap_or(now_ms),
         block_interval_ms: arguments.block_interval_ms,
         share_width: arguments.share_width,
@@ -189,15 +222,33 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
 }
 
 pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
-    let InitArguments { dir, genesis, share, upstreams, data_dir, listen_address, api_address, json } =
-        arguments;
+    let InitArguments {
+        dir,
+        genesis,
+        share,
+        upstreams,
+        data_dir,
+        listen_address,
+        api_address,
+        application,
+        json,
+    } = arguments;
+    let application = application.into_config();
     let Some(share) = share else {
-        let options =
-            FollowerOptions { directory: dir, genesis, upstreams, data_dir, listen_address, api_address };
+        let options = FollowerOptions {
+            directory: dir,
+            genesis,
+            upstreams,
+            data_dir,
+            listen_address,
+            api_address,
+            application,
+        };
         return initialize_follower(&options, json);
     };
     let config_path = dir.join(CONFIG_FILE);
-    let options = InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address };
+    let options =
+        InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address, application };
     let result = tiercert_config::initialize_validator(&options)?;
     if !result.is_first_log_written {
         tracing::warn!(

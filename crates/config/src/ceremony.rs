@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use tiercert_crypto::{ShareSecret, deal, deal_from_seed, run_and_erase_stack};
 use tiercert_types::rules::Check;
-use tiercert_types::{Genesis, GenesisValidator, Hash, Parameters, PublicKey, get_threshold};
+use tiercert_types::{
+    Genesis, GenesisApplication, GenesisValidator, Hash, Parameters, PublicKey, get_threshold,
+};
 
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
@@ -25,6 +27,7 @@ pub struct ChainSettings {
     pub share_width: usize,
     pub development: bool,
     pub parameters: Parameters,
+    pub application: Option<GenesisApplication>,
 }
 
 /// Validates `roster` and `settings`, verifies the proofs of possession, and deals the shares. A validator's
@@ -36,7 +39,14 @@ pub fn create_genesis(
     seed: Option<&[u8; 32]>,
 ) -> Result<(Genesis, Vec<ShareSecret>)> {
     assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
-    let ChainSettings { genesis_time_ms, block_interval_ms, share_width, development, parameters } = settings;
+    let ChainSettings {
+        genesis_time_ms,
+        block_interval_ms,
+        share_width,
+        development,
+        parameters,
+        application,
+    } = settings;
     let validator_count = roster.len();
     let validators = roster.iter().zip(0..).map(|(entry, index)| GenesisValidator {
         index,
@@ -59,7 +69,7 @@ pub fn create_genesis(
         group_key: PublicKey::default(),
         development,
         parameters,
-        application: None,
+        application,
         retain_blocks: None,
         validators: validators.collect(),
     };

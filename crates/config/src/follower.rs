@@ -8,7 +8,7 @@ use std::{
 use tiercert_types::Genesis;
 
 use crate::{
-    CONFIG_FILE, Error, Keys, NodeConfig, ROSTER_ENTRY_FILE, Result,
+    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, ROSTER_ENTRY_FILE, Result,
     address::derive_listen_address,
     file::{SECRET_MODE, check_absent, create_file},
     genesis::{check_chain_id, check_possession},
@@ -27,6 +27,8 @@ pub struct FollowerOptions {
     /// Only for a follower with keys. The default derives from the address of its roster entry.
     pub listen_address: Option<SocketAddr>,
     pub api_address: Option<SocketAddr>,
+    /// Its `genesis` is the file to copy.
+    pub application: Option<ApplicationConfig>,
 }
 
 /// Checks the genesis and any keys, then writes a copy of the genesis and the configuration, which it returns.
@@ -45,7 +47,12 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     if vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })? {
         tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, directory, &genesis))?;
     }
+    config.application = options.application.clone();
     config.check(&genesis).map_err(Error::Invalid)?;
+    config
+        .application
+        .iter_mut()
+        .try_for_each(|application| application.install_genesis(directory, &genesis))?;
     install_genesis(&directory.join(&config.genesis), &genesis)?;
     install_follower(directory, &config)?;
     Ok(config)

@@ -13,7 +13,7 @@ use tiercert_types::{
     },
 };
 
-use crate::{Error, Result, read_json};
+use crate::{Error, Result, application::check_application_settings, read_json};
 
 pub const GENESIS_FILE: &str = "genesis.json";
 /// The end of the year 9999.
@@ -65,6 +65,7 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     check_range("genesis_time_ms", genesis.genesis_time_ms, 0..=MAX_GENESIS_TIME_MS)?;
     check_range("block_interval_ms", genesis.block_interval_ms, 10..=60_000)?;
     check_parameters(&genesis.parameters, genesis.development)?;
+    genesis.application.iter().try_for_each(check_application_settings)?;
     check_validators(&genesis.validators)
 }
 

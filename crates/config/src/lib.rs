@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod address;
+mod application;
 mod ceremony;
 mod change;
 mod error;
@@ -20,6 +21,7 @@ mod spelling;
 mod vote_log;
 
 pub use address::{AddressChange, change_address};
+pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use change::{ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};

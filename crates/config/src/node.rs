@@ -13,7 +13,7 @@ use tiercert_types::{
 };
 
 use crate::{
-    Error, GENESIS_FILE, Result,
+    ApplicationConfig, Error, GENESIS_FILE, Result,
     genesis::check_chain_id,
     keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
     read_genesis, read_toml,
@@ -41,6 +41,7 @@ const COMMENTS: &[(&str, &str)] = &[
     ),
     ("[api]", "The HTTP API, metrics and health checks. It has no authentication and no TLS."),
     ("[api.limits]", "A request past a limit is refused. The values in comments are the defaults."),
+    ("[application]", "The ABCI application. Only this node may be able to reach its address."),
     ("[development.shaping]", "The emulated network. Only a development genesis allows it."),
     ("[development.faults]", "The faults injected at each start. Only a development genesis allows them."),
 ];
@@ -66,6 +67,8 @@ pub struct NodeConfig {
     pub listen_address: Option<SocketAddr>,
     #[serde(default)]
     pub api: ApiConfig,
+    /// Present exactly if the chain has an application.
+    pub application: Option<ApplicationConfig>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub development: DevelopmentConfig,
 }
@@ -148,6 +151,7 @@ impl NodeConfig {
             floor_file: None,
             listen_address: None,
             api: ApiConfig::default(),
+            application: None,
             development: DevelopmentConfig::default(),
         }
     }
@@ -178,10 +182,17 @@ impl NodeConfig {
             ("data_dir", Some(&mut self.data_dir)),
             ("floor_file", self.floor_file.as_mut()),
         ];
-        paths.into_iter().filter_map(|(name, path)| Some((name, path?)))
+        let application_paths = self.application.iter_mut().flat_map(|application| {
+            [
+                ("application.genesis", &mut application.genesis),
+                ("application.state_dir", &mut application.state_dir),
+            ]
+        });
+        paths.into_iter().filter_map(|(name, path)| Some((name, path?))).chain(application_paths)
     }
 
     pub(crate) fn resolve_paths(mut self, directory: &Path) -> Self {
+        self.application.iter_mut().for_each(|application| application.resolve_address(directory));
         for (_, path) in self.iter_paths_mut() {
             *path = directory.join(&*path);
         }
@@ -226,6 +237,7 @@ impl NodeConfig {
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Check {
         self.check_role()?;
+        ApplicationConfig::check(self.application.as_ref(), genesis)?;
         let last_index = genesis.validators.len() as u32 - 1;
         self.index.map_or(Ok(()), |index| check_range("index", index, 0..=last_index))?;
         let [floor_path, data_path] =

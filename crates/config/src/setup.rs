@@ -15,7 +15,7 @@ use tiercert_types::rules::parse_port;
 use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
-    CONFIG_FILE, Error, Keys, NodeConfig, Result,
+    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, Result,
     address::derive_listen_address,
     file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
     genesis::{check_chain_id, check_possession, check_public_keys},
@@ -57,6 +57,8 @@ pub struct InitOptions {
     /// The default is the port of the validator's genesis address, on all interfaces unless that is a loopback one.
     pub listen_address: Option<SocketAddr>,
     pub api_address: Option<SocketAddr>,
+    /// Its `genesis` is the file to copy.
+    pub application: Option<ApplicationConfig>,
 }
 
 #[derive(Debug)]
@@ -152,6 +154,7 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     let mut config = NodeConfig::new(share.index, genesis.chain_id, listen_address);
     config.api.address = options.api_address.unwrap_or(config.api.address);
     set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
+    config.application = options.application.clone();
     config.check(&genesis).map_err(Error::Invalid)?;
     let resolved = config.clone().resolve_paths(directory);
     let source_config = NodeConfig {
@@ -176,10 +179,18 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     {
         return Err(Error::Exists { path: share_path });
     }
+    config
+        .application
+        .iter_mut()
+        .try_for_each(|application| application.install_genesis(directory, &genesis))?;
     install_genesis(&resolved.genesis, &genesis)?;
     let is_first = !share.is_initialized && !installed_share.is_some_and(|other| other.is_initialized);
     write_files(directory, &config, share, is_first)?;
-    Ok(Initialization { config: resolved, index: entry.index, is_first_log_written: is_first })
+    Ok(Initialization {
+        config: config.resolve_paths(directory),
+        index: entry.index,
+        is_first_log_written: is_first,
+    })
 }
 
 /// Creates `directory` with all files of a validator of a development genesis that the caller has just created.

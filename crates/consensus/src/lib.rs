@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `voter` | Rules 1 to 5 and durability. The only source of permission to sign |
 //! | `validity` | Which blocks may get a prepare vote |
+//! | `execution` | Which results of an application a block may certify |
 //! | `schedule`, `metadata` | The proposer of each view, and the part of a block from which it follows |
 //! | `recovery` | The restart rule: from which view on the voter may vote |
 //! | `block_tree` | The blocks and verified certificates on which the rules are evaluated |
@@ -16,6 +17,7 @@
 #![forbid(unsafe_code)]
 
 mod block_tree;
+mod execution;
 mod metadata;
 mod permit;
 mod recovery;
@@ -26,6 +28,7 @@ mod verified;
 mod voter;
 
 pub use block_tree::{BlockId, BlockTree, Missing};
+pub use execution::advance_counters;
 pub use metadata::Metadata;
 pub use permit::{ProposalPermit, SharePermit, VotePermit};
 pub use recovery::{FLOOR_DISTANCE, Phase, Recovery, RecoveryEvent};

@@ -3,12 +3,13 @@
 use std::{collections::HashSet, sync::Arc};
 
 use tiercert_types::{
-    Block, BlockKind, Certificate, Epoch, Hash, Header, IdHasher, MAX_BLOCK_EXPIRY_MS, Statement,
-    TransactionIndex, View,
+    Block, BlockKind, Certificate, Epoch, ExecutionVote, Hash, Header, IdHasher, MAX_BLOCK_EXPIRY_MS,
+    Statement, TransactionIndex, View,
 };
 
 use crate::{
     block_tree::{BlockTree, Missing},
+    execution::has_valid_executions,
     metadata::{Metadata, MetadataVersion},
     schedule::Schedule,
     slots::SlotSchedule,
@@ -35,6 +36,8 @@ pub enum Violation {
     Kind,
     Transactions,
     Metadata,
+    /// It breaks a rule for the results of an application.
+    Executions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +141,8 @@ pub struct Validation<'a> {
     pub now_ms: u64,
     /// Verifies an aggregate of any number of signers.
     pub verify_votes: &'a dyn Fn(&Certificate) -> bool,
+    /// Whether the proposal has the signatures of t validators for the execution at an index of the block.
+    pub verify_execution: &'a dyn Fn(usize, &ExecutionVote) -> bool,
 }
 
 impl Validation<'_> {
@@ -173,6 +178,9 @@ impl Validation<'_> {
         }
         if !self.has_valid_metadata(block, &self.decode_metadata(parent)?, evidence) {
             return Err(Violation::Metadata.into());
+        }
+        if !has_valid_executions(block, parent, self.verify_execution) {
+            return Err(Violation::Executions.into());
         }
         Ok(ValidBlock(block.clone()))
     }
@@ -214,7 +222,6 @@ impl Validation<'_> {
         let recent = evidence.iter().filter(|votes| is_recent_evidence(votes, &block.header));
         recent.for_each(|votes| proven.union_with(&votes.aggregate.signers));
         MetadataVersion::detect(&block.metadata, proven.as_bytes().len()) == Some(MetadataVersion::V5)
-            && block.commitments.executions.is_empty()
             && self.decode_metadata(block).is_ok_and(|metadata| {
                 let expected = self.schedule.build_metadata(parent, &block.header, metadata.report.clone());
                 metadata.report.is_subset(&proven)

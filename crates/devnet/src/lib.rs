@@ -7,6 +7,7 @@
 //! 3. [`prepare`] writes the genesis and each local validator's keys, configuration and first vote log.
 //! 4. [`Cluster::start`] spawns the processes, and [`Cluster::wait_until_saving`] waits for a saved block.
 
+mod application;
 mod cluster;
 mod directory;
 mod error;
@@ -17,6 +18,7 @@ mod process;
 mod resources;
 mod spec;
 
+pub use application::ApplicationSpec;
 pub use cluster::{Cluster, Manifest, ManifestEntry};
 pub use directory::DevnetDirectory;
 pub use error::{Error, Exit, Result};

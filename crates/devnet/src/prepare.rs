@@ -1,7 +1,7 @@
 //! Writes the files of a development cluster:
 //!
 //! ```text
-//! genesis.json
+//! genesis.json, app.json
 //! validators/INDEX/{config.toml, vote.key, transport.key, share.key, node.log, data/}
 //! followers/INDEX/{config.toml, node.log, data/}
 //! ```
@@ -15,12 +15,13 @@ use std::{
 
 use rayon::prelude::*;
 use tiercert_config::{
-    ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig, GENESIS_FILE, Keys, NodeConfig,
-    create_genesis, install_follower, install_validator, read_genesis, replace_json, write_with_one_sync,
+    APPLICATION_GENESIS_FILE, ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig,
+    GENESIS_FILE, Keys, NodeConfig, create_genesis, install_follower, install_validator, read_genesis,
+    replace_json, replace_public_file, write_with_one_sync,
 };
 use tiercert_types::{Genesis, Hash};
 
-use crate::{ClusterSpec, Error, Result, spec::format_api_url};
+use crate::{ApplicationSpec, ClusterSpec, Error, Result, spec::format_api_url};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
 pub(crate) const VALIDATORS_DIRECTORY: &str = "validators";
@@ -58,7 +59,9 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
             (keys, entry)
         })
         .unzip();
+    let application = spec.application.as_ref().map(ApplicationSpec::read_genesis).transpose()?;
     let settings = ChainSettings {
+        application: application.as_ref().map(|file| file.build_settings()),
         genesis_time_ms: spec.genesis_time_ms,
         block_interval_ms: spec.block_interval_ms,
         share_width: spec.share_width,
@@ -71,6 +74,11 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         return Err(tiercert_config::Error::Exists { path: layout.get_genesis_path() }.into());
     }
     replace_json(&layout.get_genesis_path(), &layout.genesis)?;
+    if let Some(file) = application {
+        replace_public_file(&layout.directory.join(APPLICATION_GENESIS_FILE), file.text.as_bytes())?;
+    }
+    let build_application =
+        |index| spec.application.as_ref().map(|application| application.build_config(index));
     let install_local = |(&index, local): (&u32, &LocalNode)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
@@ -88,6 +96,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
                 shaping: spec.network.get_shaping(&validator.region),
                 faults: validator.faults.clone(),
             },
+            application: build_application(index),
             ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
         let (keys, share) = (&keys[index as usize], shares[index as usize].clone());
@@ -113,6 +122,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
                 limits: spec.api_limits.clone(),
                 ..ApiConfig::default()
             },
+            application: build_application(index),
             ..NodeConfig::for_follower(layout.genesis.chain_id, follower.upstreams.clone())
         };
         install_follower(&local.config.with_file_name(""), &config)?;

@@ -11,7 +11,7 @@ use tiercert_types::{
     development::{Faults, Shaping},
 };
 
-use crate::PortRange;
+use crate::{ApplicationSpec, PortRange};
 
 pub const MAX_FOLLOWER_COUNT: usize = 1000;
 /// A follower has this many upstreams in its own region, and one in each other region.
@@ -33,6 +33,8 @@ pub struct ClusterSpec {
     /// Their indices continue those of the validators.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerSpec>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub application: Option<ApplicationSpec>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +125,7 @@ impl ClusterSpec {
             seed: None,
             validators,
             followers: Vec::new(),
+            application: None,
         }
     }
 

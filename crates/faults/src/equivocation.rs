@@ -64,6 +64,7 @@ impl Equivocator {
         let block = Block::seal(original.header.clone(), original.metadata.clone(), [&marker]);
         let mut proposal = Proposal {
             evidence: original.evidence.clone(),
+            execution_certificates: original.execution_certificates.clone(),
             ..Proposal::for_whole_block(&block, original.proofs.clone())
         };
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain.chain_id));

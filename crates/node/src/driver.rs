@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures::StreamExt;
 use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Network, Priority};
@@ -17,6 +18,7 @@ use tiercert_types::{
 use tokio::sync::mpsc;
 
 use crate::{
+    application::watch_reports,
     completion::Completion,
     drain::DrainRequests,
     history::History,
@@ -80,6 +82,7 @@ impl Driver<'_> {
         // The first poll registers the waker with each channel.
         waker.wake_by_ref();
         let mut is_stopping = false;
+        let mut reports = watch_reports(self.node.application.as_deref());
         loop {
             self.advance();
             if let Some(input) = self.drain_requests.poll_trial(get_validator(&mut self.supervisor)) {
@@ -109,6 +112,9 @@ impl Driver<'_> {
                     // The vote that waits for it leaves before any message is verified.
                     self.handle_input(Input::Synced(sync_id));
                     self.advance();
+                }
+                while let Poll::Ready(Some(report)) = reports.poll_next_unpin(&mut context) {
+                    self.handle_input(Input::Application(report));
                 }
                 poll_channel(&mut channels.completions, &mut context, |item| self.handle_completion(item));
                 poll_channel(&mut channels.control_commands, &mut context, |command| {
@@ -183,6 +189,7 @@ impl Driver<'_> {
                 get_validator(&mut self.supervisor).relay_nonce(nonce, self.node.clock.read());
                 self.node.nonce_requests.insert(nonce, reply, &self.node.ledger.get_epoch_info().parameters);
             }
+            Command::Evict(id) => self.handle_input(Input::Evict(id)),
             Command::SetFaults(faults) => self.set_faults(faults),
             Command::ResetMaxima => self.handle_input(Input::ResetMaxima),
             Command::GetDiagnostics { reply } => drop(reply.send(self.get_diagnostics())),

@@ -9,10 +9,12 @@
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
 //! | `http` | the client API and the operator's [`control`] socket |
+//! | `application`, `results` | execute blocks in the application, and store its results |
 //! | `allocator` | returns freed memory to the kernel |
 
 #[cfg(target_env = "gnu")]
 mod allocator;
+mod application;
 mod clock;
 mod completion;
 pub mod control;

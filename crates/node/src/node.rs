@@ -4,7 +4,7 @@ use std::{io, net::TcpListener, sync::Arc, thread::JoinHandle};
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
-use tiercert_api::{Command, Ledger};
+use tiercert_api::{ApplicationHost, Command, Ledger};
 use tiercert_config::NodeConfig;
 use tiercert_storage::{Reader, Writer};
 use tiercert_types::{DurableState, Genesis, Height, TransactionIndex, ValidatorIndex};
@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use crate::{
+    application::start_application,
     clock::Clock,
     completion::Completion,
     control::{ControlCommand, ControlServer},
@@ -54,6 +55,7 @@ pub struct Node {
     /// The heights that `transaction_index` should hold and lacks, because they are damaged.
     pub unindexed_heights: Vec<Height>,
     pub ledger: Arc<Ledger>,
+    pub application: Option<Arc<ApplicationHost>>,
     pub log: LogWriter,
     pub damage: DamageMonitor,
     pub clock: Clock,
@@ -87,10 +89,13 @@ impl Node {
         let log = LogWriter::start(writer, durable_state, notifier.clone().into())?;
 
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let application =
+            start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
         let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
         let api = tiercert_api::serve(
             api_listener,
             ledger.clone(),
+            application.clone(),
             command_sender,
             api_config.limits,
             api_config.trusted_proxies,
@@ -111,6 +116,7 @@ impl Node {
             transaction_index,
             unindexed_heights,
             ledger,
+            application,
             log,
             notifier,
             completion_sender,

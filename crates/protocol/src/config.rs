@@ -14,6 +14,7 @@ pub struct Config {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
     pub data_path: DataPath,
+    pub initial_app_height: Option<u64>,
     pub epoch: Epoch,
     pub validator_count: usize,
     pub threshold: usize,
@@ -35,6 +36,7 @@ impl Config {
             schedule: Schedule::new(topology.proposer_order.clone(), validators.get_threshold(), view_ms),
             chain_id: chain.chain_id,
             slots: chain.slots,
+            initial_app_height: chain.initial_app_height,
             data_path: chain.data_path,
             epoch: validators.epoch,
             validator_count: validators.members.len(),
@@ -101,7 +103,12 @@ impl Config {
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
         Arc::new(Self::new(
-            ChainIdentity { chain_id: Hash::default(), slots, data_path: DataPath::default() },
+            ChainIdentity {
+                chain_id: Hash::default(),
+                slots,
+                initial_app_height: None,
+                data_path: DataPath::default(),
+            },
             &validators,
             ValidatorIndex(0),
         ))

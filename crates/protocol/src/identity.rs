@@ -30,6 +30,8 @@ pub enum DataPath {
 pub struct ChainIdentity {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
+    /// `None` on a chain without an application.
+    pub initial_app_height: Option<u64>,
     pub data_path: DataPath,
 }
 
@@ -57,6 +59,7 @@ impl From<&Genesis> for ChainIdentity {
     fn from(genesis: &Genesis) -> Self {
         let slots =
             SlotSchedule { origin_ms: genesis.genesis_time_ms, interval_ms: genesis.block_interval_ms };
-        Self { chain_id: genesis.chain_id, slots, data_path: DataPath::default() }
+        let initial_app_height = genesis.application.as_ref().map(|application| application.initial_height);
+        Self { chain_id: genesis.chain_id, slots, initial_app_height, data_path: DataPath::default() }
     }
 }

@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
-use tiercert_types::{Aggregate, Bitmap, Block, Certificate, MAX_PAYLOAD_BYTES, ValidatorIndex};
+use tiercert_types::{
+    Aggregate, Bitmap, Block, Certificate, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES, MAX_UNCERTIFIED_COUNT,
+    ValidatorIndex,
+};
 
 use crate::{
     budget::{Account, Budget, LARGE_MESSAGE_BYTES, get_message_cost_us},
@@ -19,7 +22,7 @@ use crate::{
     keys::Verifier,
     message::{
         BlockParts, FullProof, Hop, MAX_OVERHEAD_BYTES, Message, Proposal, RecoveryResponse, Route,
-        ShareRoute, SignedEvidence, VerifiedMessage, VerifiedProposal,
+        ShareRoute, SignedEvidence, SignedExecution, VerifiedMessage, VerifiedProposal,
     },
     overlay::{commit_gate::get_named_hash, context::Context, goal::Goal, outbox::Outbox, results::Results},
     recovery::Surveys,
@@ -139,6 +142,16 @@ impl Ingress<'_> {
                         && signers.iter_validators().all(|signer| topology.get_region(signer) == origin)
                 })
             }
+            Message::ExecutionVotes { votes, hop } => {
+                *hop != Hop::Region
+                    && votes.len() as u64 <= MAX_UNCERTIFIED_COUNT
+                    && votes.iter().all(|SignedExecution { vote, aggregate: Aggregate { signers, .. } }| {
+                        vote.execution.app_hash.len() <= MAX_APP_HASH_BYTES
+                            && is_set(signers)
+                            && !signers.is_empty()
+                            && (*hop == Hop::Direct || signers.iter_validators().eq([sender]))
+                    })
+            }
             Message::Activity(votes) => {
                 is_set(&votes.aggregate.signers) && BlockId::from_statement(&votes.statement).is_some()
             }
@@ -172,6 +185,7 @@ impl Ingress<'_> {
                         (transit.via.max(transit.destination) as usize) < topology.region_count
                     })
                     && proposal.absent.as_ref().is_none_or(is_set)
+                    && proposal.execution_certificates.len() as u64 <= MAX_UNCERTIFIED_COUNT
                     && proposal.evidence.len() <= MAX_EVIDENCE_COUNT
                     && proposal.evidence.iter().all(|votes| is_set(&votes.aggregate.signers))
                     && proposal.proofs.len() <= 2 * VerifiedProposal::MAX_ATTACHED_VIEWS
@@ -220,6 +234,14 @@ impl Ingress<'_> {
             | Message::Transactions { hop: Hop::Shard, .. } => self.config.is_shard_member(sender),
             Message::Votes(votes) if self.config.is_region_member(sender) => {
                 votes.aggregate.signers.iter_validators().all(|signer| is_in_shard_of(signer, sender))
+            }
+            Message::ExecutionVotes { hop: Hop::Shard, .. } => self.config.is_shard_member(sender),
+            // A sum across shards would overlap the sums of correct combiners.
+            Message::ExecutionVotes { votes, .. } => {
+                votes.iter().map(|signed| &signed.aggregate.signers).all(|signers| {
+                    signers.count() >= self.config.threshold
+                        || signers.iter_validators().all(|signer| is_in_shard_of(signer, sender))
+                })
             }
             Message::CheckedShares { shares, route, .. } => shares.iter().all(|(owner, _)| {
                 is_in_shard_of(*owner, if *route == ShareRoute::Relayed { shares[0].0 } else { sender })
@@ -300,6 +322,7 @@ impl Ingress<'_> {
             Message::BlockEcho { block_hash, is_query } => Message::BlockEcho { block_hash, is_query },
             Message::ResendRequest { statement, is_share } => Message::ResendRequest { statement, is_share },
             Message::Votes(votes) => Message::Votes(votes),
+            Message::ExecutionVotes { votes, hop } => Message::ExecutionVotes { votes, hop },
             Message::ProposalSignature(signature) => Message::ProposalSignature(signature),
             Message::Activity(votes) => Message::Activity(votes),
 
@@ -404,6 +427,7 @@ impl Ingress<'_> {
             absent,
             region_limit,
             evidence,
+            execution_certificates,
             signature,
             proofs,
         } = proposal;
@@ -411,7 +435,18 @@ impl Ingress<'_> {
         let is_valid = self.config.schedule.decode_metadata(&metadata).is_some();
         require(is_valid && header.open_metadata(&metadata).is_ok(), Invalid)?;
         let proofs = self.verify_certificates(proofs)?;
-        Ok(Proposal { header, metadata, layout, transits, absent, region_limit, evidence, signature, proofs })
+        Ok(Proposal {
+            header,
+            metadata,
+            layout,
+            transits,
+            absent,
+            region_limit,
+            evidence,
+            execution_certificates,
+            signature,
+            proofs,
+        })
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiercert_types::{
-    Aggregate, Block, DurableState, Epoch, EpochInfo, EpochStart, FullCertificate, Height, Record,
-    SavedCertificate, TransactionIndex, ValidatorIndex,
+    Aggregate, Block, DurableState, Epoch, EpochInfo, EpochStart, ExecutionVote, FullCertificate, Hash,
+    Height, Record, SavedCertificate, TransactionIndex, ValidatorIndex,
 };
 
 use crate::{
@@ -42,6 +42,15 @@ pub struct Setup {
     pub seed: u64,
 }
 
+/// The state of this node's application.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ApplicationReport {
+    /// Whether it can check transactions.
+    pub is_ready: bool,
+    /// The results that it has committed and that no stored block certifies. They must be of final blocks.
+    pub votes: Vec<ExecutionVote>,
+}
+
 /// `Peer` is an index for a [`Validator`](crate::Validator), and a `PeerId` for a [`Supervisor`](crate::Supervisor).
 #[derive(Debug)]
 pub enum Input<Peer = ValidatorIndex> {
@@ -68,6 +77,10 @@ pub enum Input<Peer = ValidatorIndex> {
     },
     /// A change is ready. It is ignored unless it is for the epoch after the present one.
     NextEpoch(NextEpoch),
+    /// Replaces the previous report.
+    Application(ApplicationReport),
+    /// The application now rejects this transaction of a client, so it is no longer forwarded.
+    Evict(Hash),
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
     /// The process will exit once [`Validator::is_shutdown_complete`](crate::Validator::is_shutdown_complete).
@@ -136,6 +149,8 @@ impl<Peer> Input<Peer> {
             Self::JobFinished(result) => Input::JobFinished(result),
             Self::DamagedHeights(heights) => Input::DamagedHeights(heights),
             Self::NextEpoch(next_epoch) => Input::NextEpoch(next_epoch),
+            Self::Application(report) => Input::Application(report),
+            Self::Evict(id) => Input::Evict(id),
             Self::ResetMaxima => Input::ResetMaxima,
             Self::Shutdown => Input::Shutdown,
             Self::Drain => Input::Drain,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
 use tiercert_crypto::{Aggregation, Claim, Hint, Scheme, Share};
 use tiercert_types::{
-    Aggregate, Certificate, DurableState, Epoch, FullCertificate, Hash, Signature, Statement,
+    Aggregate, Certificate, DurableState, Epoch, ExecutionVote, FullCertificate, Hash, Signature, Statement,
     TransportSignature, ValidatorIndex,
 };
 
@@ -215,6 +215,19 @@ impl Verifier {
         self.count_check().aggregate_answers(&fact.compute_digest(&self.config.chain_id, root), parts)
     }
 
+    /// Likewise for the signatures on an execution.
+    pub fn aggregate_executions(&self, vote: &ExecutionVote, parts: &[&Aggregate]) -> Aggregation {
+        self.count_check()
+            .aggregate_answers(&vote.compute_digest(&self.config.chain_id, self.config.epoch), parts)
+    }
+
+    /// Whether `certificate` has the signatures of t validators of this epoch on `vote`.
+    pub fn verify_execution(&self, vote: &ExecutionVote, certificate: &Aggregate) -> bool {
+        certificate.signers.is_valid_for(self.config.validator_count)
+            && certificate.signers.count() >= self.config.threshold
+            && self.aggregate_executions(vote, &[certificate]).aggregate.is_some()
+    }
+
     /// As [`Verifier::aggregate`]. Returns the sum if it is a certificate, and the indices of the invalid parts.
     pub fn certify(
         &self,
@@ -315,6 +328,11 @@ impl Signer {
 
     pub fn sign_routed_message(&self, message: &mut RoutedMessage) {
         message.signature = self.scheme.sign_digest(&message.compute_digest(&self.chain_id));
+    }
+
+    /// It needs no permit: a chain certifies one result for each `app_height`, however many a validator signs.
+    pub fn sign_execution(&self, vote: &ExecutionVote, epoch: Epoch) -> Signature {
+        self.scheme.sign_answer(&vote.compute_digest(&self.chain_id, epoch))
     }
 
     pub fn sign_answer(&self, root: &Hash, fact: &Fact) -> Signature {

@@ -19,6 +19,7 @@ mod coding;
 mod config;
 mod data;
 mod drain;
+mod execution;
 pub mod follower;
 mod freshness;
 mod identity;
@@ -52,13 +53,14 @@ mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
 pub use identity::{ChainIdentity, DataPath, EpochSource, NodeIdentity};
-pub use interface::{Input, Output, Setup, Start, SyncId};
+pub use interface::{ApplicationReport, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart, EvidenceRequest,
     Fact, FullProof, Hop, LaneMessage, MAX_ANSWER_BYTES, MergeRequest, Message, NoncePath, Progress,
     Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope,
-    ShareRoute, SignedBatchHeader, SignedEvidence, SurveyOptions, SurveyStep, Transit, VerifiedMessage,
+    ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, SurveyOptions, SurveyStep, Transit,
+    VerifiedMessage,
 };
 pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;

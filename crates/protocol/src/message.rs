@@ -20,7 +20,7 @@ use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckedShare, Hint, Share};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, FinalBlock, FullCertificate, Hash, Header, Height,
+    Aggregate, Bitmap, Block, Certificate, ExecutionVote, FinalBlock, FullCertificate, Hash, Header, Height,
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
@@ -94,6 +94,8 @@ pub struct Proposal<C = Certificate> {
     pub region_limit: Option<RegionLimit>,
     /// Recent votes of the validators that the metadata makes active. Voters verify them, and relays do not.
     pub evidence: Vec<Certificate>,
+    /// One for each execution in the metadata. Likewise, only voters verify them.
+    pub execution_certificates: Vec<Aggregate>,
     pub signature: TransportSignature,
     /// The most recent proofs that justify the parent. They are not signed: each relay answers for them.
     pub proofs: Vec<C>,
@@ -128,6 +130,7 @@ impl<C> Proposal<C> {
             absent: None,
             region_limit: None,
             evidence: Vec::new(),
+            execution_certificates: Vec::new(),
             signature: Default::default(),
             proofs,
         }
@@ -146,6 +149,7 @@ impl<C> Proposal<C> {
             &self.absent,
             self.region_limit,
             &self.evidence,
+            &self.execution_certificates,
         );
         let (view, proposer) = (self.header.get_view(), self.header.get_proposer());
         ProposalSignature {
@@ -174,6 +178,13 @@ pub enum Hop {
     Shard,
     /// The recipient acts for its region.
     Region,
+}
+
+/// The vote of one validator on an execution, the sum of a shard's votes, or a certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedExecution {
+    pub vote: ExecutionVote,
+    pub aggregate: Aggregate,
 }
 
 /// How checked shares came to a merger.
@@ -473,6 +484,11 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     },
     /// Ignored unless the chain uses [`DataPath::Lanes`](crate::DataPath::Lanes).
     Lane(LaneMessage),
+    /// To a combiner, or with [`Hop::Direct`] to a proposer or collector. The sender has verified the signatures.
+    ExecutionVotes {
+        votes: Vec<SignedExecution>,
+        hop: Hop,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

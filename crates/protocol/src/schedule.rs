@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 pub use tiercert_consensus::Metadata;
-use tiercert_types::{Block, Commitments, Header};
+use tiercert_types::{ApplicationCounters, Block, Commitments, Header};
 
 use crate::config::Config;
 
@@ -16,7 +16,14 @@ pub const CONNECT_AHEAD_VIEWS: u64 = 5;
 /// the genesis. It does not match its header, so it is never sent or stored.
 pub fn build_epoch_root(last_block: Option<&Block>, config: &Config) -> Arc<Block> {
     let metadata = Metadata::for_genesis(config.validator_count);
-    let mut block = Block::seal(Header::default(), metadata.encode(&Commitments::default()), []);
+    let application = match last_block {
+        Some(last_block) => last_block.commitments.application,
+        None => {
+            config.initial_app_height.map(|height| ApplicationCounters::for_genesis(config.chain_id, height))
+        }
+    };
+    let commitments = Commitments { application, ..Commitments::default() };
+    let mut block = Block::seal(Header::default(), metadata.encode(&commitments), []);
     block.hash = config.chain_id;
     if let Some(last_block) = last_block {
         (block.header, block.hash) = (last_block.header.clone(), last_block.hash);

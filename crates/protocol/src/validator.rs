@@ -22,6 +22,7 @@ use crate::{
     config::Config,
     data::{Arrival, Proposals, Transactions, seal_block},
     drain::{Drain, ServiceStatus},
+    execution::Executions,
     freshness::Freshness,
     identity::NodeIdentity,
     interface::{Input, Output, Setup},
@@ -64,6 +65,7 @@ pub struct Validator {
     threshold: Threshold,
     proposals: Proposals,
     transactions: Transactions,
+    executions: Executions,
     fetcher: Fetcher,
     surveys: Surveys,
     router: Router,
@@ -91,13 +93,14 @@ const MAX_SETTLED_US: u64 = 100_000;
 const MAX_IGNORED_JUMP_US: u64 = 100;
 
 /// Each step reads the chain afresh, and any change starts the list again. So the order sets only the urgency.
-const STEPS: [fn(&mut Validator); 10] = [
+const STEPS: [fn(&mut Validator); 11] = [
     Validator::advance_chain,
     Validator::advance_agreement,
     Validator::advance_log,
     Validator::advance_overlay,
     Validator::advance_threshold,
     Validator::advance_data,
+    Validator::advance_executions,
     Validator::advance_sync,
     Validator::advance_recovery,
     Validator::advance_readiness,
@@ -136,6 +139,7 @@ impl Validator {
             presigning: Presigning::default(),
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone(), signer.clone(), verifier.clone()),
+            executions: Executions::default(),
             fetcher: Fetcher::default(),
             router: Router::new(seed),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
@@ -208,6 +212,8 @@ impl Validator {
                 self.chain.next_epoch = Some(next)
             }
             Input::NextEpoch(_) => {}
+            Input::Application(report) => self.executions.set_report(report),
+            Input::Evict(id) => self.transactions.evict_transaction(&id),
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -346,7 +352,10 @@ impl Validator {
         self.settled_at.take_if(|_| !self.transactions.defers_submissions());
         match self.get_state() {
             State::Ready if self.shutdown.is_some() => Err(Refusal::Syncing),
-            State::Ready => self.transactions.submit((id, transaction), client, &self.chain, &self.context),
+            State::Ready => {
+                self.executions.check_admission(&self.chain)?;
+                self.transactions.submit((id, transaction), client, &self.chain, &self.context)
+            }
             // Proposers hold back for the merges, so this validator has nothing to catch up with.
             State::Syncing if self.get_health().is_stalled_by_backlog() => Err(Refusal::Overloaded),
             State::Syncing => Err(Refusal::Syncing),
@@ -532,7 +541,16 @@ impl Validator {
             match permit {
                 Permit::Proposal(permit) => {
                     let nonce_root = self.freshness.seal_root(context, outbox);
-                    let block = seal_block(&permit, nonce_root, &self.transactions, overlay, chain, context);
+                    let executions = self.executions.select_executions(&permit.parent);
+                    let block = seal_block(
+                        &permit,
+                        nonce_root,
+                        executions,
+                        &self.transactions,
+                        overlay,
+                        chain,
+                        context,
+                    );
                     self.proposals.publish(block, permit, &self.signer, chain, context, outbox);
                 }
                 Permit::Vote(permit)
@@ -614,6 +632,10 @@ impl Validator {
             context,
             outbox,
         );
+    }
+
+    fn advance_executions(&mut self) {
+        self.executions.poll(&self.signer, &self.verifier, &self.chain, &self.context, &mut self.outbox);
     }
 
     fn advance_sync(&mut self) {

@@ -8,8 +8,8 @@ use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
 use tiercert_protocol::DataPath;
 use tiercert_types::{
-    Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisValidator, Hash, Parameters,
-    PeerId, Statement, ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisApplication, GenesisValidator,
+    Hash, Parameters, PeerId, Statement, ValidatorIndex, get_threshold,
 };
 
 use crate::{NodeId, Property, mock::MockScheme};
@@ -41,6 +41,8 @@ pub struct Config {
     pub data_path: DataPath,
     pub block_interval_ms: u64,
     pub share_width: usize,
+    /// If set, every process has an application, whose first block has this `app_height`.
+    pub initial_app_height: Option<u64>,
     pub byzantine: Vec<NodeId>,
     /// The Byzantine validators that run a second process with the same keys.
     pub twins: Vec<NodeId>,
@@ -84,6 +86,7 @@ impl Config {
             data_path: read_default_data_path(),
             block_interval_ms: 500,
             share_width: 1,
+            initial_app_height: None,
             byzantine: Vec::new(),
             twins: Vec::new(),
             opposite_vote_keys: None,
@@ -141,6 +144,12 @@ impl Keys {
         };
         (genesis.genesis_time_ms, genesis.block_interval_ms) = (GENESIS_TIME_MS, config.block_interval_ms);
         genesis.parameters = config.parameters.clone();
+        genesis.application = config.initial_app_height.map(|initial_height| GenesisApplication {
+            genesis_hash: Hash::default(),
+            initial_height,
+            max_block_gas: None,
+            skip_heights: Vec::new(),
+        });
         let host_count = config.hosts.map_or(DEFAULT_HOST_COUNT, |hosts| hosts.host_count);
         for (index, (validator, region)) in genesis.validators.iter_mut().zip(&config.regions).enumerate() {
             let region_size = config.regions.iter().filter(|other| *other == region).count();

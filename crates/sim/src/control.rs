@@ -136,6 +136,7 @@ impl Simulation {
         });
         self.schedule_wake(self.now_us, process);
         self.announce_change(process);
+        self.poll_application(process);
         for peer in 0..self.processes.len() {
             if self.has_persistent_peer(peer, process) {
                 self.dial_peer(peer, process);

@@ -34,7 +34,7 @@ pub use disk::DiskFault;
 pub use heap::HeapUsage;
 pub use network::{Conditions, DropRule, Traffic};
 pub use property::{Property, Violation};
-pub use simulation::{Delivery, Host, Process, Simulation};
+pub use simulation::{ApplicationBehavior, Delivery, Host, Process, Simulation};
 pub use usage::{Counters, Usage};
 
 /// Identifies a node in all epochs: its index in the genesis, or for a joiner a number above those. Its index in a later

@@ -8,6 +8,7 @@ pub enum Property {
     P3,
     P4,
     P5,
+    P6,
     /// Slots increase, and each transaction is included at most once and within its expiry window.
     Validity,
     /// A correct validator follows the voting rules.

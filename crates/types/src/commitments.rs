@@ -155,6 +155,15 @@ impl Commitments {
         }
     }
 
+    /// Whether the block certifies nothing while the backlog is full. Submissions are then refused. Slow applications
+    /// keep the backlog full for good, so each certified result admits submissions for one block.
+    pub fn is_execution_stalled(&self) -> bool {
+        self.executions.is_empty()
+            && self
+                .application
+                .is_some_and(|counters| counters.get_uncertified_count() >= MAX_UNCERTIFIED_COUNT)
+    }
+
     pub fn compute_execution_hashes(&self) -> Vec<Hash> {
         self.executions.iter().map(Execution::compute_hash).collect()
     }

@@ -59,7 +59,9 @@ pub use result::{
     ApplicationEvent, EventAttribute, ExecutionProof, MAX_APP_HASH_BYTES, ResultProof, ResultProofError,
     SKIPPED_CODE, SUCCESS_CODE, TransactionResult, UnverifiedResult, build_results_tree,
 };
-pub use status::{Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState};
+pub use status::{
+    ApplicationState, ApplicationStatus, Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState,
+};
 pub use transaction::{
     ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
     compute_transaction_id,

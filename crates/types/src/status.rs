@@ -103,6 +103,35 @@ pub enum Role {
     Follower,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ApplicationState {
+    #[error("is ready")]
+    Ready,
+    /// The application is behind the stored blocks, or ahead of the certified ones at its handshake.
+    #[error("is replaying blocks")]
+    Replaying,
+    #[error("is disconnected")]
+    Disconnected,
+    #[error("has diverged from the certified results")]
+    Diverged,
+}
+
+impl ApplicationState {
+    pub const ALL: [Self; 4] = [Self::Ready, Self::Replaying, Self::Disconnected, Self::Diverged];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ApplicationStatus {
+    pub state: ApplicationState,
+    /// The last block that this node's application has committed.
+    pub app_height: u64,
+    /// The last block whose results a full block certifies.
+    pub certified_app_height: u64,
+}
+
 /// The response of `GET /v1/status`. It is the only response that a client cannot verify.
 ///
 /// Older validators omit the fields from `chain_id` on.
@@ -138,12 +167,17 @@ pub struct Status {
     pub vote_log: Option<VoteLogState>,
     /// Null unless `tiercert drain` is running or has succeeded.
     pub drain: Option<DrainState>,
+    /// Absent on a chain without an application.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application: Option<ApplicationStatus>,
 }
 
 /// Why a validator does not accept a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("the validator is overloaded: its transaction pool or the combine backlog is full")]
+    #[error(
+        "the validator is overloaded: its transaction pool, the combine backlog or the execution backlog is full"
+    )]
     Overloaded,
     #[error("the validator cannot reach a quorum")]
     NoQuorum,

@@ -42,6 +42,7 @@ pub struct ConfigTarget {
 fn create_settings() -> ChainSettings {
     let parameters = Parameters::default();
     ChainSettings {
+        application: None,
         genesis_time_ms: 1,
         block_interval_ms: 500,
         share_width: 2,

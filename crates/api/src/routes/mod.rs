@@ -1,5 +1,6 @@
 //! The routes, and the OpenAPI document that is generated from them.
 
+mod application;
 mod chain;
 mod development;
 mod operations;
@@ -58,6 +59,15 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(operations::check_liveness))
         .routes(routes!(operations::check_readiness))
         .routes(routes!(operations::get_metrics));
+    if api.application.is_some() {
+        router = router
+            .routes(routes!(transactions::get_transaction_result))
+            .routes(routes!(application::get_block_result))
+            .routes(routes!(application::get_block_results))
+            .routes(routes!(application::get_execution))
+            .routes(routes!(application::get_latest_execution))
+            .routes(routes!(application::query_application));
+    }
     if api.ledger.genesis.development {
         let routes = OpenApiRouter::new()
             .routes(routes!(development::set_faults))

@@ -28,12 +28,13 @@ pub(super) async fn check_liveness(api: Api) -> Json<Status> {
     get_status(api).await
 }
 
-/// Check that the validator is `ready`. Otherwise the answer is 503, with the state as its code.
+/// Check that the validator and any application are `ready`. Otherwise the answer is 503, with the state as its code.
 #[utoipa::path(get, path = "/health/ready", tag = "operations",
     responses((status = 200, description = "The validator is ready", body = Status)))]
 pub(super) async fn check_readiness(State(api): Api) -> Result<Json<Status>> {
     let (progress, status) = api.ledger.get_progress_and_status();
-    progress.ensure_ready().map(|()| Json(status))
+    progress.ensure_ready()?;
+    api.application.as_ref().map_or(Ok(()), |host| host.ensure_ready()).map(|()| Json(status))
 }
 
 /// Get the Prometheus metrics.

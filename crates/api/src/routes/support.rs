@@ -11,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tiercert_types::Level;
+use tiercert_types::{Hash, Level};
 use utoipa::IntoParams;
 
 use crate::{
@@ -58,4 +58,10 @@ pub(super) fn allow_caching(api: &ApiState, level: Level, response: impl IntoRes
         response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static(value));
     }
     response
+}
+
+pub(super) fn parse_id(text: &str) -> Result<Hash> {
+    text.parse().map_err(|error| {
+        ErrorCode::InvalidRequest.with_message(format!("id must be 64 hexadecimal digits: {error}"))
+    })
 }

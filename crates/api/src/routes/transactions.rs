@@ -11,12 +11,15 @@ use axum::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiercert_types::{
-    ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Refusal, Transaction, TransactionProof,
+    ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Refusal, ResultProof, Transaction, TransactionProof,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_json};
+use super::{
+    application::{get_result, wait_for_result},
+    support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_id, parse_json},
+};
 use crate::{
     budget::Reservation,
     command::Command,
@@ -34,6 +37,8 @@ const MIN_WAIT_DURATION: Duration = Duration::from_millis(250);
 pub(super) struct SubmitQuery {
     /// Answer with a proof at this level, instead of 202.
     wait: Option<Level>,
+    /// With `wait`, on a chain with an application: answer with a `ResultProof`, for any `code`.
+    result: Option<bool>,
     /// As in the body. An older validator refuses this parameter, whereas it ignores the field.
     chain_id: Option<Hash>,
     /// The timeout of the wait: 10,000 with the default genesis, and capped by the validator.
@@ -142,6 +147,18 @@ impl<'a> Wait<'a> {
         Ok(TransactionProof { id: self.id, index, path, finality })
     }
 
+    async fn wait_for_result(mut self, level: Level) -> Result<ResultProof> {
+        self.reserve_slot()?;
+        let result = async {
+            let (height, _) =
+                self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms, self.deadline).await?;
+            self.api.waits.wait_for_height(height, Level::Preliminary).await?;
+            wait_for_result(self.api, height, &self.id, level).await
+        };
+        // The box keeps the futures of other submissions small.
+        self.apply_timeout(level, MIN_WAIT_DURATION, Box::pin(result)).await
+    }
+
     async fn submit_transaction(&self, transaction: Transaction, client: ClientId) -> Result<Admission> {
         let (ledger, id, progress) = (&self.api.ledger, self.id, self.api.ledger.get_progress());
         match ledger.find_transaction(&progress, &id, self.expires_at_ms)? {
@@ -152,8 +169,19 @@ impl<'a> Wait<'a> {
         }
         // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.
         let is_late = ledger.clock.check_expiry(transaction.expires_at_ms, progress.chain_time)?;
-        let call =
-            self.api.commands.call(self.deadline, |reply| Command::Submit { id, transaction, client, reply });
+        let (commands, deadline) = (&self.api.commands, self.deadline);
+        let call = async {
+            match &self.api.application {
+                // No Commit would end the check's hold on the sender's nonce.
+                Some(host) if ledger.is_execution_stalled() => {
+                    host.ensure_ready().and(Err(Refusal::Overloaded.into()))
+                }
+                Some(host) => host.submit_transaction(id, transaction, client, commands, deadline).await,
+                None => Ok(commands
+                    .call(deadline, |reply| Command::Submit { id, transaction, client, reply })
+                    .await??),
+            }
+        };
         // Only a protocol thread that is blocked leaves this time to listen for publications.
         let refusal = async {
             sleep(MIN_WAIT_DURATION).await;
@@ -161,7 +189,7 @@ impl<'a> Wait<'a> {
         };
         tokio::select! {
             biased;
-            reply = call => reply??,
+            reply = call => reply?,
             error = refusal => return Err(error),
         }
         Ok(if is_late { Admission::Late } else { Admission::Accepted })
@@ -224,6 +252,13 @@ pub(super) async fn submit_transaction(
     body: Bytes,
 ) -> Result<Response> {
     let query = query?.0;
+    let needs_result = query.result == Some(true);
+    if needs_result {
+        api.get_application()?;
+        query
+            .wait
+            .ok_or_else(|| ErrorCode::InvalidRequest.with_message("result=true requires wait=LEVEL"))?;
+    }
     let transaction = parse_submission(&api, &query, &body)?;
     let id = transaction.compute_id();
     let mut wait = Wait::new(&api, id, Some(transaction.expires_at_ms), query.timeout_ms);
@@ -239,6 +274,7 @@ pub(super) async fn submit_transaction(
     // Until here, the body's part of `max_request_bytes` also accounts for the payload.
     drop(body);
     Ok(match query.wait {
+        Some(level) if needs_result => Json(wait.wait_for_result(level).await?).into_response(),
         Some(level) => Json(wait.wait_for_proof(level).await?).into_response(),
         None => {
             wait.wait_for_acceptance(admission).await?;
@@ -260,12 +296,32 @@ pub(super) async fn get_transaction(
     if query.wait == Some(true) {
         return Wait::new(&api, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json);
     }
+    get_proof(&api, find_recent_height(&api, &id)?, id, level).await
+}
+
+/// Get the result proof of a transaction, until at least 60 s after its expiry.
+#[utoipa::path(get, path = "/v1/transactions/{id}/result", tag = "application", params(("id" = Hash, Path), ProofQuery),
+    responses((status = 200, description = "The proof, for any `code`", body = ResultProof)))]
+pub(super) async fn get_transaction_result(
+    State(api): Api,
+    path: PathResult<String>,
+    query: QueryResult<ProofQuery>,
+) -> Result<Json<ResultProof>> {
+    let (id, query) = (parse_id(&path?.0)?, query?.0);
+    let level = query.level.unwrap_or_default();
+    if query.wait == Some(true) {
+        return Wait::new(&api, id, None, query.timeout_ms).wait_for_result(level).await.map(Json);
+    }
+    get_result(&api, find_recent_height(&api, &id)?, &id, level).await.map(Json)
+}
+
+fn find_recent_height(api: &ApiState, id: &Hash) -> Result<Height> {
     let progress = api.ledger.get_progress();
-    let Lookup::Found(height) = api.ledger.find_transaction(&progress, &id, None)? else {
+    let Lookup::Found(height) = api.ledger.find_transaction(&progress, id, None)? else {
         return Err(progress
             .build_missing_error(format!("transaction {id} is not among the recent final transactions")));
     };
-    get_proof(&api, height, id, level).await
+    Ok(height)
 }
 
 /// Get the proof of a transaction in a known block, at any later time.
@@ -279,10 +335,4 @@ pub(super) async fn get_block_transaction(
 ) -> Result<Response> {
     let ((height, id), level) = (path?.0, query?.get_level());
     Ok(allow_caching(&api, level, get_proof(&api, height, parse_id(&id)?, level).await?))
-}
-
-fn parse_id(text: &str) -> Result<Hash> {
-    text.parse().map_err(|error| {
-        ErrorCode::InvalidRequest.with_message(format!("id must be 64 hexadecimal digits: {error}"))
-    })
 }

@@ -52,7 +52,7 @@ impl Protocol {
                 self.relayed_nonces.push(nonce);
                 let _ = reply.send(NonceReceipt { height: Height(9), path: vec![Hash::default()] });
             }
-            Command::ResetMaxima => {}
+            Command::ResetMaxima | Command::Evict(_) => {}
             Command::GetDiagnostics { reply } => {
                 let statistics = Statistics {
                     bad_shares_rejected: 7,
@@ -130,8 +130,15 @@ impl Validator {
         let address = listener.local_addr().unwrap();
         let (command_sender, mut commands) = mpsc::channel(256);
         let (shutdown_sender, shutdown) = oneshot::channel();
-        let server =
-            serve(listener, ledger.clone(), command_sender, limits, vec![TRUSTED_PROXY.into()], shutdown);
+        let server = serve(
+            listener,
+            ledger.clone(),
+            None,
+            command_sender,
+            limits,
+            vec![TRUSTED_PROXY.into()],
+            shutdown,
+        );
         let server_thread = thread::spawn(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             runtime.block_on(server).unwrap();

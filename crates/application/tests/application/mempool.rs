@@ -52,6 +52,21 @@ fn transactions_are_rechecked_until_they_are_executed_expired_or_rejected() {
 }
 
 #[test]
+fn withdrawn_transaction_is_not_rechecked_unless_it_is_sent_again() {
+    let (node, mock) = start_node();
+    for payload in ["0", "1"] {
+        check_payload(&node, payload).unwrap();
+        node.application.withdraw_transaction(create_transaction(payload).compute_id());
+    }
+    check_payload(&node, "0").unwrap();
+    mock.take_calls();
+    store_block(&node, &[]);
+    node.wait_until_executed();
+    check_payload(&node, "1").unwrap();
+    assert_eq!(mock.take_calls(), ["FinalizeBlock 1", "Commit", "Recheck 0", "New 1"]);
+}
+
+#[test]
 fn commit_waits_for_a_late_recheck_whose_response_affects_no_other_transaction() {
     let (node, mock) =
         start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = 2);

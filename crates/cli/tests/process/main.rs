@@ -1,6 +1,7 @@
 //! Tests of the `tiercert` binary, on real processes. A test that starts validators holds a `ClusterSlot`.
 
 mod api;
+mod application;
 mod bench;
 mod catch_up;
 mod development;

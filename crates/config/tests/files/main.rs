@@ -53,6 +53,7 @@ impl Ceremony {
 
     fn get_init_options(&self, index: usize) -> InitOptions {
         InitOptions {
+            application: None,
             directory: self.get_path(&index.to_string()),
             genesis: self.get_path("dealer/genesis.json"),
             share: self.get_path(&format!("dealer/shares/share-{index}.key")),
@@ -65,6 +66,7 @@ impl Ceremony {
 
 fn create_settings() -> ChainSettings {
     ChainSettings {
+        application: None,
         genesis_time_ms: 1_800_000_000_000,
         block_interval_ms: 500,
         share_width: 2,

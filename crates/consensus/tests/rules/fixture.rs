@@ -142,6 +142,7 @@ impl Node {
             next_epoch_hash: self.next_epoch_hash,
             now_ms: SLOTS.get_time_ms(CURRENT_SLOT),
             verify_votes: &|_| true,
+            verify_execution: &|_, _| true,
         };
         validation.validate_block(block, &[])
     }

@@ -185,7 +185,7 @@ impl Driver<'_> {
                 node.nonce_requests.insert(nonce, reply, &follower.get_epoch_info().parameters);
             }
             Command::SetFaults(faults) => node.set_clock_offset_us(faults.clock_offset_us),
-            Command::ResetMaxima => {}
+            Command::ResetMaxima | Command::Evict(_) => {}
             Command::GetDiagnostics { reply } => {
                 let mut diagnostics = Diagnostics::default();
                 diagnostics.statistics.follower = Some(follower.get_statistics().clone());

@@ -13,9 +13,7 @@ use tiercert_consensus::{
     Action, CLOCK_SKEW_MS, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit,
     ValidBlock, Validation, VotePermit, Voter, find_parent,
 };
-use tiercert_types::{
-    Block, Certificate, DurableState, Epoch, Hash, Height, Record, Slot, Statement, View, VoteLogState,
-};
+use tiercert_types::{Block, DurableState, Epoch, Hash, Height, Record, Slot, Statement, View, VoteLogState};
 
 use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
@@ -293,7 +291,7 @@ impl Agreement {
             let is_judged =
                 self.view_state.valid_block.is_some() || self.view_state.invalid_hashes.contains(&block.hash);
             if !is_judged {
-                match self.validate(block, proposals.get_evidence(&block.header), chain, timers) {
+                match self.validate(block, proposals, chain, timers) {
                     Ok(valid_block) => self.view_state.valid_block = Some(valid_block),
                     Err(ProposalError::Invalid(violation)) => {
                         tracing::warn!(
@@ -323,7 +321,7 @@ impl Agreement {
     fn validate(
         &self,
         block: &Arc<Block>,
-        evidence: &[Certificate],
+        proposals: &Proposals,
         chain: &Chain,
         timers: &Timers,
     ) -> Result<ValidBlock, ProposalError> {
@@ -337,8 +335,12 @@ impl Agreement {
             next_epoch_hash: chain.next_epoch.as_ref().map(NextEpoch::get_hash),
             now_ms: timers.now.wall_us / 1000,
             verify_votes: &|votes| self.verifier.verify_votes(votes),
+            verify_execution: &|index, vote| {
+                let certificate = proposals.get_execution_certificates(&block.header).get(index);
+                certificate.is_some_and(|certificate| self.verifier.verify_execution(vote, certificate))
+            },
         };
-        validation.validate_block(block, evidence)
+        validation.validate_block(block, proposals.get_evidence(&block.header))
     }
 
     fn try_skip(

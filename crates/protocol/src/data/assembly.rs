@@ -108,6 +108,7 @@ impl Assembly {
             absent: header.absent.clone(),
             region_limit: None,
             evidence: Vec::new(),
+            execution_certificates: Vec::new(),
             signature: Default::default(),
             proofs: Vec::new(),
         };

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use tiercert_consensus::ProposalPermit;
-use tiercert_types::{Block, Certificate, Header, ValidatorIndex, View};
+use tiercert_types::{Aggregate, Block, Certificate, Header, ValidatorIndex, View};
 
 use super::{assembly::Assembly, pulls::SpreadHistory, tree::plan_transits};
 use crate::{
@@ -37,6 +37,7 @@ pub struct SealedBlock {
     pub cut: Option<Cut>,
     /// For the block's report.
     pub evidence: Vec<Certificate>,
+    pub execution_certificates: Vec<Aggregate>,
     /// The limit that a slow region has set for the block's size.
     pub region_limit: Option<RegionLimit>,
 }
@@ -101,6 +102,10 @@ impl Proposals {
 
     pub fn get_evidence(&self, header: &Header) -> &[Certificate] {
         self.get_assembly(header).map_or(&[], |assembly| &assembly.get_proposal().evidence)
+    }
+
+    pub fn get_execution_certificates(&self, header: &Header) -> &[Aggregate] {
+        self.get_assembly(header).map_or(&[], |assembly| &assembly.get_proposal().execution_certificates)
     }
 
     pub fn get_arrival(&self, view: View) -> Arrival {
@@ -175,7 +180,7 @@ impl Proposals {
     /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
-        SealedBlock { block, cut, evidence, region_limit }: SealedBlock,
+        SealedBlock { block, cut, evidence, execution_certificates, region_limit }: SealedBlock,
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
@@ -193,6 +198,7 @@ impl Proposals {
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
             region_limit,
             evidence,
+            execution_certificates,
             signature: Default::default(),
             proofs: chain.collect_proofs(permit.view - 1, VerifiedProposal::MAX_ATTACHED_VIEWS),
         };

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     chain::Chain,
+    execution::ProposedExecutions,
     message::Cut,
     overlay::{Overlay, context::Context},
     schedule::{Metadata, Parent},
@@ -17,6 +18,7 @@ use crate::{
 pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
     nonce_root: Hash,
+    proposed: ProposedExecutions,
     transactions: &Transactions,
     overlay: &Overlay,
     chain: &Chain,
@@ -40,11 +42,24 @@ pub fn seal_block(
     let metadata = Metadata { nonce_root, ..metadata };
     let depth = chain.get_pending_depth(&header);
     let kind = chain.select_kind(&parent.block);
-    let selected =
-        (kind != BlockKind::Closing && depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete())
-            .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
+    let selected = (kind != BlockKind::Closing
+        && !proposed.is_backlog_full
+        && depth <= MAX_PENDING_DEPTH
+        && chain.damage.is_index_complete())
+    .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
     let Selection { entries, parts } = selected.unwrap_or_default();
-    let block = Block::seal_with_ids(header, metadata.encode(&Commitments::new(kind, &[])), entries, &[]);
+    let commitments = Commitments {
+        executions: proposed.executions,
+        application: proposed.counters,
+        ..Commitments::new(kind, &[])
+    };
+    let block = Block::seal_with_ids(header, metadata.encode(&commitments), entries, &[]);
     let cut = parts.map(|parts| Cut { parts, system_data: block.get_system_data() });
-    SealedBlock { block, cut, evidence, region_limit: transactions.find_region_limit(context) }
+    SealedBlock {
+        block,
+        cut,
+        evidence,
+        execution_certificates: proposed.certificates,
+        region_limit: transactions.find_region_limit(context),
+    }
 }

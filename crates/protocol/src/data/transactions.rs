@@ -117,6 +117,10 @@ impl Transactions {
         }
     }
 
+    pub fn evict_transaction(&mut self, id: &Hash) {
+        self.pool.remove(id);
+    }
+
     pub fn get_count(&self) -> usize {
         self.pool.get_length()
     }

@@ -37,6 +37,7 @@ impl Validator {
                 chain_id: self.config.chain_id,
                 slots: self.config.slots,
                 data_path: self.config.data_path,
+                initial_app_height: self.config.initial_app_height,
             },
             start: if self.freshness.is_own_nonce_final() { Start::FirstProcess } else { Start::Restart },
             durable_state: DurableState {
@@ -56,6 +57,7 @@ impl Validator {
         next.chain.continue_from(self.chain);
         next.transactions.continue_from(&self.transactions, &next.context);
         next.context.nonce_key = self.context.nonce_key;
+        next.executions = self.executions.enter_epoch();
         next.freshness = self.freshness.enter_epoch();
         (next.readiness, next.health, next.traces) = (self.readiness, self.health, self.traces);
         (next.shutdown, next.drain) = (self.shutdown, self.drain.enter_epoch(&mut next.outbox));

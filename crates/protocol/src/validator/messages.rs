@@ -152,6 +152,9 @@ impl Validator {
                 overlay.handle_vote(sender, (statement, signature), (attempt, is_direct), chain, context)
             }
             Message::Nonce { nonce, hop } => self.freshness.handle_nonce(sender, nonce, hop, context),
+            Message::ExecutionVotes { votes, hop } => {
+                self.executions.handle_votes(sender, votes, hop, chain, context)
+            }
             Message::NoncePath(path) => self.freshness.handle_path(sender, &path, context, outbox),
             Message::ResendRequest { statement, is_share: false } => {
                 overlay.handle_resend_request(sender, statement, outbox)

@@ -4,6 +4,7 @@
 
 mod censorship;
 mod collusion;
+mod executions;
 pub mod floods;
 mod forgery;
 pub mod load;
@@ -57,6 +58,8 @@ pub enum ProposalTactic {
     SelectiveParity,
     /// Lists validators without valid evidence, or misstates the parent's metadata.
     FalseRoles,
+    /// Certifies false results, misstates the counters, or adds transactions to a block that is never executed.
+    FalseExecutions,
     /// Sends two valid blocks, each to half of the validators.
     Equivocation,
     /// Steers the schedule, chooses parents and hides proofs, together with the other Byzantine proposers.
@@ -86,6 +89,8 @@ pub struct Tactics {
     pub misroutes_stripes: bool,
     /// Overtakes the shares of correct checkers with forged ones, on the route of relayed shares.
     pub forges_relayed_shares: bool,
+    /// Sends false certificates instead of its execution votes and those of its shard.
+    pub forges_execution_votes: bool,
     /// Answers probes with false delays between the regions.
     pub falsifies_delays: bool,
     /// Probes every validator every 50 ms, from each Byzantine validator.
@@ -280,6 +285,9 @@ impl Adversary {
                     unreached_peers: unreached_peers.clone(),
                 })
             }
+            Message::ExecutionVotes { votes, .. } if self.tactics.forges_execution_votes => {
+                Interception::Replace(self.forge_execution_votes(sender, votes))
+            }
             _ if self.rng.random_bool(self.tactics.mutation_probability) => {
                 Interception::Replace(self.mutate(message))
             }
@@ -297,6 +305,11 @@ impl Adversary {
             ProposalTactic::FalseRoles => {
                 let variant = self.build_false_roles(original, checker);
                 self.broadcast(proposer, variant);
+            }
+            ProposalTactic::FalseExecutions => {
+                if let Some(variant) = self.build_false_executions(original, checker) {
+                    self.broadcast(proposer, variant);
+                }
             }
             ProposalTactic::Variants => {
                 for _ in 0..self.rng.random_range(1..=3) {

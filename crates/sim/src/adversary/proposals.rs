@@ -82,9 +82,14 @@ impl Adversary {
         Message::from_stripe(proposal, 0, block.body.clone())
     }
 
-    /// Likewise, with the proofs and the evidence of `original`.
+    /// Likewise, with the proofs, the evidence and the execution certificates of `original`.
     pub(super) fn sign_variant(&self, block: &Block, original: &Proposal) -> Message {
-        self.sign_block(block, original.proofs.clone(), original.evidence.clone())
+        let proposal = self.sign_proposal(Proposal {
+            evidence: original.evidence.clone(),
+            execution_certificates: original.execution_certificates.clone(),
+            ..Proposal::for_whole_block(block, original.proofs.clone())
+        });
+        Message::from_stripe(proposal, 0, block.body.clone())
     }
 
     /// Returns a block of `max_block_bytes` whose transactions are new and valid in its slot.

@@ -85,6 +85,7 @@ impl Campaign {
             forges_stripes: self.rng.random_bool(0.1),
             misroutes_stripes: self.rng.random_bool(0.1),
             forges_relayed_shares: self.rng.random_bool(0.1),
+            forges_execution_votes: false,
             falsifies_delays: self.rng.random_bool(0.3),
             sends_probes: self.rng.random_bool(0.05),
             omits_voters: self.rng.random_bool(0.15),

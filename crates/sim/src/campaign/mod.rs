@@ -102,6 +102,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     Config {
         joiner_count: 0,
         data_path: crate::config::read_default_data_path(),
+        initial_app_height: None,
         seed,
         // The minimum of two draws makes the regions uneven.
         regions: (0..validator_count)

@@ -2,6 +2,7 @@
 //!
 //! This file checks the certificates that clients see. `votes.rs` checks what peers see.
 
+mod executions;
 mod handover;
 mod memory;
 mod proposals;
@@ -55,6 +56,8 @@ pub struct Checker {
     pub share_owners: BTreeMap<Statement, Bitmap>,
     /// The statements whose votes or shares have just reached a quorum. The adversary drains it.
     pub new_quorums: Vec<(Statement, Level)>,
+    /// Like `voters`, by the previous and the signed execution hash.
+    execution_voters: BTreeMap<[Hash; 2], Bitmap>,
     keys: Rc<Keys>,
     boundaries: handover::Boundaries,
     fault_bound: usize,
@@ -103,6 +106,7 @@ impl Checker {
             voters: BTreeMap::new(),
             share_owners: BTreeMap::new(),
             new_quorums: Vec::new(),
+            execution_voters: BTreeMap::new(),
             keys,
             boundaries: Default::default(),
             fault_bound,
@@ -215,6 +219,7 @@ impl Checker {
 
     fn extend_chain(&mut self, block: &Arc<Block>) {
         self.check_epoch(block);
+        self.check_executions(block);
         let genesis = self.keys.genesis.clone();
         let parent =
             self.chain.last().map_or((genesis.chain_id, 0), |parent| (parent.hash, parent.header.slot));

@@ -125,6 +125,7 @@ impl Checker {
             }
             Message::StripeRequest { view, .. } => self.record_stripe_request(sender, recipients, *view),
             _ if !is_correct => {}
+            Message::ExecutionVotes { votes, .. } => self.record_execution_votes(sender, votes),
             Message::Vote { statement, .. } => self.record_vote(sender, disk, *statement, Level::Preliminary),
             Message::Share { block_id, .. } => {
                 self.record_vote(sender, disk, block_id.to_statement(), Level::Full)

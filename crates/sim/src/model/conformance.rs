@@ -171,6 +171,7 @@ impl Process {
                     tree: &self.tree,
                     included: Some(&TransactionIndex::default()),
                     now_ms: 2 * u64::from(MAX_VIEW) + 2,
+                    verify_execution: &|_, _| false,
                     verify_votes: &|_| true,
                 };
                 match validation.validate_block(&BLOCKS[&block], &[]) {

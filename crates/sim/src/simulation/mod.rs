@@ -1,5 +1,6 @@
 //! The event queue, and the driver that passes its events to the validators.
 
+mod application;
 mod connections;
 mod epochs;
 mod hosts;
@@ -26,12 +27,13 @@ use tiercert_types::{
 };
 
 pub(crate) use self::epochs::NodeEpochs;
-pub use self::hosts::Host;
 use self::{
+    application::Application,
     connections::Connection,
     epochs::{EpochRegistry, EpochState},
     hosts::Thread,
 };
+pub use self::{application::ApplicationBehavior, hosts::Host};
 use crate::{
     Config, Counters, HeapUsage, MILLISECOND, NodeId, ProcessId, Property, Usage, Violation,
     checker::ReadyState,
@@ -53,11 +55,23 @@ pub struct Delivery {
 const MAX_STEPS_PER_INSTANT: usize = 100_000;
 
 pub(crate) enum Event {
-    Message { sender: NodeId, packet: Rc<Packet> },
-    Synced { sync_id: SyncId, record_count: usize },
+    Message {
+        sender: NodeId,
+        packet: Rc<Packet>,
+    },
+    Synced {
+        sync_id: SyncId,
+        record_count: usize,
+    },
     JobFinished(Job, Arc<dyn Scheme>),
     Input(Input<PeerId>),
-    Handshake { peer: ProcessId, instance_ids: [u64; 2], is_server: bool },
+    Handshake {
+        peer: ProcessId,
+        instance_ids: [u64; 2],
+        is_server: bool,
+    },
+    /// The application has finished a block.
+    Executed,
     Wake,
 }
 
@@ -130,6 +144,7 @@ pub struct Process {
     pub serial_sync_us: Option<u64>,
     pub max_job_us: u64,
 
+    pub(crate) application: Application,
     pub(crate) faults: Faults,
     pub(crate) disk: Disk,
     pub(crate) backup: Disk,
@@ -197,6 +212,7 @@ impl Simulation {
             max_sync_us: 4 * MILLISECOND,
             serial_sync_us: None,
             max_job_us: 4 * MILLISECOND,
+            application: Application::default(),
             faults: Faults::default(),
             disk: create_disk(node),
             backup: create_disk(node),
@@ -385,6 +401,7 @@ impl Simulation {
         };
         match event {
             Event::Wake => {}
+            Event::Executed => self.finish_execution(process),
             Event::Handshake { peer, instance_ids, is_server } => {
                 self.handle_handshake((process, peer), instance_ids, is_server)
             }

@@ -134,6 +134,7 @@ impl Simulation {
                 epoch.checker.check_full(*height, certificate);
                 self.deliver(process, Level::Full, *height);
                 self.announce_change(process);
+                self.poll_application(process);
                 self.charge_work(process, Counters::from_cpu_us(costs::DELIVERY_US));
             }
             Output::Saved(saved) => {

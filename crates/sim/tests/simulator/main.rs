@@ -12,6 +12,7 @@ mod dissemination;
 mod drain;
 mod drain_operator;
 mod epochs;
+mod executions;
 mod failover;
 mod faulty_load;
 mod first_release;

@@ -8,17 +8,17 @@ use tiercert_protocol::{
     AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockId, BlockParts, Condition, EvidenceRequest, Fact,
     FullProof, Hop, LaneMessage, MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason,
     RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedBatchHeader,
-    SignedEvidence, StripeLayout, SurveyOptions, SurveyStep, Transit,
+    SignedEvidence, SignedExecution, StripeLayout, SurveyOptions, SurveyStep, Transit,
 };
 use tiercert_types::{
-    Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, FullCertificate, Hash, Header, Height,
-    Statement, Transaction, ValidatorIndex, View,
+    Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, Execution, ExecutionVote, FullCertificate,
+    Hash, Header, Height, Statement, Transaction, ValidatorIndex, View,
 };
 
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "466c947eed2275c55178df20ed9340351a8bb7634ff8585c7e21fb7ddb5cbac2"),
+    (5, "02fe603ac3af99fb35e942c6793c3e9c8e39d01717a732091c9f29c61be181bf"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -114,6 +114,7 @@ fn build_samples() -> Vec<Message> {
         transits: vec![Transit { via: 14, destination: 15 }],
         absent: Some(part.clone()),
         region_limit: Some(RegionLimit { body_bytes: 16, region: 17 }),
+        execution_certificates: vec![aggregate.clone()],
         evidence: vec![certificate.clone()],
         ..Proposal::for_whole_block(&block, certificates.clone())
     };
@@ -208,6 +209,18 @@ fn build_samples() -> Vec<Message> {
     for hop in [Hop::Direct, Hop::Shard, Hop::Region] {
         samples.push(Message::Transactions { transactions: vec![(32, transaction.clone())], hop });
         samples.push(Message::Nonce { nonce, hop });
+        let execution = Execution {
+            app_height: 35,
+            height,
+            transaction_count: 36,
+            results_root: block_hash,
+            app_hash: vec![37].into(),
+        };
+        let signed = SignedExecution {
+            vote: ExecutionVote { previous_hash: nonce, execution },
+            aggregate: aggregate.clone(),
+        };
+        samples.push(Message::ExecutionVotes { votes: vec![signed], hop });
     }
     samples.extend(build_lane_messages(&transaction).map(Message::Lane));
     let steps = build_survey_steps(&path, &aggregate).into_iter();

@@ -1,0 +1,178 @@
+//! Reads certified results, and builds their proofs. All requests for one block share one read.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use tiercert_application::{Application, CertifiedResults, Status};
+use tiercert_types::{ExecutionProof, Hash, Height, IdHasher, Level, ResultProof};
+use tokio::sync::OnceCell;
+
+use super::chain::{ApplicationChain, BlockMetadata};
+use crate::{
+    error::{ErrorCode, Result},
+    history::History,
+    jobs::{JobQueue, MAX_READ_DELAY},
+    progress::Progress,
+};
+
+/// One block certifies at most 8 others, and their waiters hold the results themselves.
+const CACHED_BLOCK_COUNT: usize = 8;
+/// Clients accept a proof of 1 MiB, and JSON escapes a byte as at most six.
+const MAX_UNVERIFIED_BYTES: usize = 64 << 10;
+
+/// The block that certifies `app_height`.
+pub(crate) struct Certification {
+    app_height: u64,
+    metadata: Arc<BlockMetadata>,
+}
+
+impl Certification {
+    pub fn get_height(&self) -> Height {
+        self.metadata.height
+    }
+
+    pub async fn build_proof(
+        &self,
+        level: Level,
+        progress: Progress,
+        history: &History,
+    ) -> Result<ExecutionProof> {
+        progress.ensure_reached(self.get_height(), level)?;
+        let finality = history.get_finality(self.get_height(), level).await?;
+        Ok(ExecutionProof::build(&self.metadata.bytes, finality, self.app_height)
+            .expect("the block certifies app_height"))
+    }
+}
+
+pub(crate) struct BlockResults {
+    pub certified: CertifiedResults,
+    pub certification: Certification,
+    indices: HashMap<Hash, u32, IdHasher>,
+}
+
+impl BlockResults {
+    pub fn build_proof(&self, id: &Hash, execution: ExecutionProof) -> Result<ResultProof> {
+        let (height, index) = (execution.height, self.indices.get(id));
+        let mut proof =
+            index.and_then(|&index| self.certified.build_proof(index, execution)).ok_or_else(|| {
+                ErrorCode::NotFound
+                    .with_message(format!("the block at height {height} has no transaction {id}"))
+            })?;
+        let unverified = &mut proof.result.unverified;
+        if !borsh::object_length(unverified).is_ok_and(|length| length <= MAX_UNVERIFIED_BYTES) {
+            *unverified = Default::default();
+            unverified.info =
+                format!("omitted above {MAX_UNVERIFIED_BYTES} bytes: see /v1/blocks/{height}/results");
+        }
+        Ok(proof)
+    }
+}
+
+type ResultsCell = Arc<OnceCell<Arc<BlockResults>>>;
+
+pub(crate) struct Results {
+    application: Arc<Application>,
+    chain: Arc<ApplicationChain>,
+    jobs: JobQueue,
+    /// By `app_height`. The least recently used entry is first.
+    cache: Mutex<VecDeque<(u64, ResultsCell)>>,
+}
+
+impl Results {
+    pub(super) fn new(application: Arc<Application>, chain: Arc<ApplicationChain>) -> Self {
+        Self { application, chain, jobs: JobQueue::new("result reads"), cache: Mutex::default() }
+    }
+
+    /// Returns the metadata of a published `height`.
+    async fn get_metadata(&self, height: Height) -> Result<Arc<BlockMetadata>> {
+        if let Some(metadata) = self.chain.get_cached_metadata(height) {
+            return Ok(metadata);
+        }
+        let chain = self.chain.clone();
+        self.jobs.run_job_within(MAX_READ_DELAY, move || chain.load_metadata(height)).await
+    }
+
+    /// Returns the highest `app_height` that a block at `level` certifies.
+    pub async fn get_certified_app_height(&self, level: Level, progress: Progress) -> Result<u64> {
+        let height = progress.get_height(level);
+        progress.ensure_reached(height, level)?;
+        let app_height = self.get_metadata(height).await?.counters.certified_app_height;
+        // The application learns of a block just after its publication at level full.
+        Ok(app_height.min(self.application.get_summary().certified_app_height))
+    }
+
+    fn ensure_certified(&self, app_height: u64, progress: Progress) -> Result<()> {
+        let (first, last) =
+            (self.chain.get_initial_height(), self.application.get_summary().certified_app_height);
+        if app_height < first {
+            return Err(ErrorCode::NotFound
+                .with_message(format!("app_height {app_height} is below initial_height {first}")));
+        }
+        if app_height > last {
+            return Err(progress.build_missing_error(format!(
+                "app_height {app_height} is above certified_app_height {last}"
+            )));
+        }
+        Ok(())
+    }
+
+    pub async fn find_certification(&self, app_height: u64, progress: Progress) -> Result<Certification> {
+        self.ensure_certified(app_height, progress)?;
+        let chain = self.chain.clone();
+        let metadata =
+            self.jobs.run_job_within(MAX_READ_DELAY, move || chain.find_certifying_block(app_height)).await?;
+        Ok(Certification { app_height, metadata })
+    }
+
+    /// Returns once the block at the published `height` is executed and certified, or the application is not ready.
+    pub async fn wait_for_results(&self, height: Height) -> Result<()> {
+        let app_height = self.get_metadata(height).await?.counters.app_height;
+        let is_decided = |status: &Status| {
+            !status.is_ready() || status.app_height.min(status.progress.certified_app_height) >= app_height
+        };
+        self.application
+            .subscribe_to_status()
+            .wait_for(is_decided)
+            .await
+            .expect("the application has the sender");
+        Ok(())
+    }
+
+    /// Returns the results of the block at `height`, which match its certified execution.
+    pub async fn get_results(&self, height: Height, progress: Progress) -> Result<Arc<BlockResults>> {
+        progress.ensure_reached(height, Level::Preliminary)?;
+        let app_height = self.get_metadata(height).await?.counters.app_height;
+        self.ensure_certified(app_height, progress)?;
+        let (application, chain) = (self.application.clone(), self.chain.clone());
+        let job = move || {
+            let certified = application.read_results(app_height).map_err(|error| {
+                ErrorCode::Syncing.with_message(format!("app_height {app_height} is unavailable: {error}"))
+            })?;
+            let certification =
+                Certification { app_height, metadata: chain.find_certifying_block(app_height)? };
+            let indices = certified.results.iter().map(|result| result.id).zip(0..).collect();
+            Ok(Arc::new(BlockResults { certified, certification, indices }))
+        };
+        let cell = self.get_cell(app_height);
+        let results = cell.get_or_try_init(|| self.jobs.run_job_within(MAX_READ_DELAY, job)).await?;
+        if results.certified.execution.height != height {
+            let message = format!("the block at height {height} is empty and is never executed");
+            return Err(ErrorCode::NotFound.with_message(message));
+        }
+        Ok(results.clone())
+    }
+
+    fn get_cell(&self, app_height: u64) -> ResultsCell {
+        let mut cache = self.cache.lock();
+        let position = cache.iter().position(|(cached_height, _)| *cached_height == app_height);
+        let cell = position.and_then(|position| cache.remove(position)).unwrap_or_default().1;
+        if cache.len() == CACHED_BLOCK_COUNT {
+            cache.pop_front();
+        }
+        cache.push_back((app_height, cell.clone()));
+        cell
+    }
+}

@@ -1,0 +1,163 @@
+//! The `[application]` table, and the application's own genesis.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tiercert_application::{ApplicationCommand, ApplicationGenesis, Options, abci::Address};
+use tiercert_types::{
+    Genesis, GenesisApplication,
+    rules::{Check, check_range},
+};
+
+use crate::{
+    Error, Result,
+    file::{PUBLIC_MODE, create_file},
+    read_text,
+};
+
+pub const APPLICATION_GENESIS_FILE: &str = "app.json";
+/// It holds a few million accounts.
+const MAX_GENESIS_BYTES: u64 = 256 << 20;
+const RESULTS_DIRECTORY: &str = "results";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApplicationConfig {
+    pub genesis: PathBuf,
+    /// `tcp://HOST:PORT` or `unix://PATH`.
+    pub address: String,
+    /// Without it, a supervisor runs the application.
+    pub command: Option<String>,
+    /// The value of `{directory}` in `command`.
+    pub state_dir: PathBuf,
+    pub max_pending_checks: usize,
+    /// The default is true exactly on a node without keys.
+    pub serve_queries: Option<bool>,
+}
+
+impl Default for ApplicationConfig {
+    fn default() -> Self {
+        Self {
+            genesis: APPLICATION_GENESIS_FILE.into(),
+            address: "unix://app.sock".into(),
+            command: None,
+            state_dir: "application".into(),
+            max_pending_checks: Options::DEFAULT_MAX_PENDING_CHECKS,
+            serve_queries: None,
+        }
+    }
+}
+
+/// An application's genesis file, which is a CometBFT genesis.
+pub struct ApplicationGenesisFile {
+    pub text: String,
+    genesis: ApplicationGenesis,
+}
+
+impl ApplicationGenesisFile {
+    pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(read_text(path, MAX_GENESIS_BYTES)?).map_err(|cause| Error::reject_file(path, cause))
+    }
+
+    pub fn parse(text: String) -> std::result::Result<Self, String> {
+        let genesis = ApplicationGenesis::parse(&text).map_err(|error| error.to_string())?;
+        match genesis.get_max_block_gas() {
+            None => Ok(Self { text, genesis }),
+            Some(gas) => Err(format!(
+                "consensus_params.block.max_gas is {gas}, expected -1: proposers do not limit the gas of a block"
+            )),
+        }
+    }
+
+    /// Returns the `application` object of a new chain's genesis.
+    pub fn build_settings(&self) -> GenesisApplication {
+        GenesisApplication {
+            genesis_hash: self.genesis.compute_hash(),
+            initial_height: self.genesis.get_initial_height(),
+            max_block_gas: None,
+            skip_heights: Vec::new(),
+        }
+    }
+}
+
+pub(crate) fn check_application_settings(settings: &GenesisApplication) -> Check {
+    if settings.max_block_gas.is_some() {
+        return Err(
+            "application.max_block_gas must be absent: proposers do not limit the gas of a block".into()
+        );
+    }
+    check_range("application.initial_height", settings.initial_height, 1..=i64::MAX as u64)
+}
+
+/// Reads the file at `path`, which must be the one that `settings` names.
+fn read_matching_genesis(path: &Path, settings: &GenesisApplication) -> Result<ApplicationGenesisFile> {
+    let file = ApplicationGenesisFile::read(path)?;
+    let (actual, expected) = (file.genesis.compute_hash(), settings.genesis_hash);
+    if actual != expected {
+        let cause = format!("its hash is {actual}, but the chain's application.genesis_hash is {expected}");
+        return Err(Error::reject_file(path, cause));
+    }
+    Ok(file)
+}
+
+impl ApplicationConfig {
+    pub(crate) fn resolve_address(&mut self, directory: &Path) {
+        if let Some(path) = self.address.strip_prefix("unix://").filter(|path| !path.is_empty()) {
+            self.address = format!("unix://{}", directory.join(path).display());
+        }
+    }
+
+    fn parse_process(&self) -> std::result::Result<(Address, Option<ApplicationCommand>), String> {
+        let address =
+            self.address.parse::<Address>().map_err(|error| format!("application.address: {error}"))?;
+        let parse_command = |template| ApplicationCommand::parse(template, &address, &self.state_dir);
+        let command = self.command.as_deref().map(parse_command).transpose();
+        Ok((address, command.map_err(|error| format!("application.command: {error}"))?))
+    }
+
+    /// Checks that a node has the table `config` exactly if `genesis` has an application.
+    pub(crate) fn check(config: Option<&Self>, genesis: &Genesis) -> Check {
+        match (config, &genesis.application) {
+            (None, None) => Ok(()),
+            (Some(_), None) => Err("the genesis has no application, so a node cannot have one".into()),
+            (None, Some(_)) => {
+                Err("the genesis has an application, so a node needs the table [application], which \
+                                    `tiercert init --application-genesis FILE` writes"
+                    .into())
+            }
+            (Some(config), Some(_)) => {
+                config.parse_process()?;
+                check_range("application.max_pending_checks", config.max_pending_checks, 1..=65_536)
+            }
+        }
+    }
+
+    /// Copies the application's genesis into the node's `directory`, and makes `self` refer to the copy.
+    pub(crate) fn install_genesis(&mut self, directory: &Path, genesis: &Genesis) -> Result<()> {
+        let settings = genesis.application.as_ref().expect("the configuration is checked");
+        let (file, path) =
+            (read_matching_genesis(&self.genesis, settings)?, directory.join(APPLICATION_GENESIS_FILE));
+        self.genesis = APPLICATION_GENESIS_FILE.into();
+        match path.exists() {
+            true => read_matching_genesis(&path, settings).map(drop),
+            false => create_file(&path, &file.text, PUBLIC_MODE),
+        }
+    }
+
+    /// Reads the application's genesis. `self` must be of a loaded node with `genesis` and `data_dir`.
+    pub fn load_options(&self, genesis: &Genesis, data_dir: &Path) -> Result<Options> {
+        let settings = genesis.application.clone().expect("the configuration is checked");
+        let (address, command) = self.parse_process().map_err(Error::Invalid)?;
+        Ok(Options {
+            chain_id: genesis.chain_id,
+            genesis_time_ms: genesis.genesis_time_ms,
+            genesis: read_matching_genesis(&self.genesis, &settings)?.genesis,
+            settings,
+            address,
+            command,
+            results_directory: data_dir.join(RESULTS_DIRECTORY),
+            max_pending_checks: self.max_pending_checks,
+            response_timeout: Options::DEFAULT_RESPONSE_TIMEOUT,
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! The certification of an application's results. The checker judges every final block by P6.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tiercert_protocol::{Hop, Message};
+use tiercert_sim::{
+    ApplicationBehavior, Config, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
+    Violation,
+};
+use tiercert_types::{ApplicationCounters, Level, Parameters, Refusal};
+
+use crate::support::*;
+
+const INITIAL_HEIGHT: u64 = 100;
+
+fn start_with_application(config: Config) -> Result<Simulation, Violation> {
+    start_cluster(Config { initial_app_height: Some(INITIAL_HEIGHT), ..config })
+}
+
+fn get_counters(simulation: &Simulation) -> ApplicationCounters {
+    simulation.get_application_counters().unwrap()
+}
+
+fn restart_applications(
+    simulation: &mut Simulation,
+    processes: impl IntoIterator<Item = ProcessId>,
+    behavior: ApplicationBehavior,
+) {
+    processes.into_iter().for_each(|process| simulation.restart_application(process, behavior));
+}
+
+fn stop_applications(simulation: &mut Simulation, processes: impl IntoIterator<Item = ProcessId>) {
+    restart_applications(
+        simulation,
+        processes,
+        ApplicationBehavior { is_running: false, ..Default::default() },
+    );
+}
+
+/// Waits until a block that is not yet ordered has a certified result.
+fn wait_for_new_result(simulation: &mut Simulation, timeout_us: u64) -> TestResult {
+    let app_height = get_counters(simulation).app_height;
+    let is_certified = |simulation: &Simulation| get_counters(simulation).certified_app_height > app_height;
+    simulation.wait_until("a new result is certified", timeout_us, is_certified).map(drop)
+}
+
+/// Runs for 10 s, in which every slot must become full as quickly as without an application.
+fn assert_finality_is_prompt(simulation: &mut Simulation) -> TestResult {
+    let measure = |simulation: &mut Simulation| {
+        let (start_us, observers) = (simulation.get_time_us(), simulation.list_members());
+        simulation.run_for(10 * SECOND)?;
+        measure_past_rounds(simulation, &observers, Level::Full, start_us)
+    };
+    let baseline =
+        measure(&mut start_cluster(Config { initial_app_height: None, ..simulation.config.clone() })?)?;
+    let rounds = measure(simulation)?;
+    assert!(
+        rounds.missed_slot_count == 0 && rounds.max_latency_ms <= baseline.max_latency_ms + 10,
+        "{rounds:?}, without an application {baseline:?}"
+    );
+    Ok(())
+}
+
+fn submit_transaction(simulation: &mut Simulation, process: ProcessId) -> Result<(), Refusal> {
+    let transaction = simulation.create_transaction(100, 60_000);
+    simulation.submit(process, &transaction).unwrap()
+}
+
+#[test]
+fn second_block_after_a_block_certifies_its_results() -> TestResult {
+    let bls_config = Config { uses_bls: true, ..Config::new(4) };
+    for config in [bls_config, Config::new(40), Config::new(120).with_hosts(10, 8)] {
+        let mut simulation = start_with_application(config)?;
+        simulation.run_for(2 * SECOND)?;
+        let first_index = simulation.get_chain().len();
+        assert_finality_is_prompt(&mut simulation)?;
+        for block in &simulation.get_chain()[first_index..] {
+            let counters = block.commitments.application.unwrap();
+            assert!(counters.get_uncertified_count() <= 2, "{:?} has {counters:?}", block.header);
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn chain_without_an_application_sends_no_execution_vote() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let votes = record_messages(&mut simulation, |_, message| {
+        matches!(message, Message::ExecutionVotes { .. }).then_some(())
+    });
+    simulation.run_for(5 * SECOND)?;
+    assert!(votes.borrow().is_empty() && simulation.get_application_counters().is_none());
+    simulation.finish()
+}
+
+#[test]
+fn dead_and_diverging_minority_refuses_submissions_and_delays_nothing() -> TestResult {
+    let mut simulation = start_with_application(Config::new(7))?;
+    stop_applications(&mut simulation, [0]);
+    simulation.restart_application(1, ApplicationBehavior { version: 1, ..Default::default() });
+    assert_finality_is_prompt(&mut simulation)?;
+    assert!(get_counters(&simulation).get_uncertified_count() <= 2);
+    assert!(simulation.iter_certified_executions().all(|execution| execution.app_hash[..] == [0]));
+    let outcomes = [0, 1, 2].map(|process| submit_transaction(&mut simulation, process));
+    assert_eq!(outcomes, [Err(Refusal::Syncing), Err(Refusal::Syncing), Ok(())]);
+    simulation.finish()
+}
+
+#[test]
+fn without_t_equal_results_empty_blocks_continue_until_the_applications_are_repaired() -> TestResult {
+    let diverging = ApplicationBehavior { version: 1, ..Default::default() };
+    let dead = ApplicationBehavior { is_running: false, ..Default::default() };
+    for (validator_count, behavior) in [(4, diverging), (7, dead), (46, diverging)] {
+        let mut simulation = start_with_application(Config::new(validator_count))?;
+        let faulty = (0..validator_count).step_by(2);
+        restart_applications(&mut simulation, faulty.clone(), behavior);
+        let mut accepted_ids = Vec::new();
+        for _ in 0..60 {
+            let transaction = simulation.create_transaction(100, 60_000);
+            if simulation.submit(1, &transaction) == Some(Ok(())) {
+                accepted_ids.push(transaction.compute_id());
+            }
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+        assert_finality_is_prompt(&mut simulation)?;
+        assert_eq!(get_counters(&simulation).get_uncertified_count(), 8);
+        assert_eq!(submit_transaction(&mut simulation, 1), Err(Refusal::Overloaded));
+
+        restart_applications(&mut simulation, faulty, ApplicationBehavior::default());
+        wait_for_new_result(&mut simulation, 4 * SECOND)?;
+        assert_eq!(submit_transaction(&mut simulation, 1), Ok(()));
+        simulation.wait_until("the accepted transactions are final", 2 * SECOND, |simulation| {
+            accepted_ids.iter().all(|id| simulation.is_included(id))
+        })?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn slow_applications_get_fewer_blocks_and_some_submissions_still_pass() -> TestResult {
+    let mut simulation = start_with_application(Config::new(7))?;
+    restart_applications(
+        &mut simulation,
+        0..7,
+        ApplicationBehavior { execution_us: 2 * SECOND, ..Default::default() },
+    );
+    assert_finality_is_prompt(&mut simulation)?;
+    let (app_height, mut outcomes) = (get_counters(&simulation).app_height, Vec::new());
+    for _ in 0..200 {
+        outcomes.push(submit_transaction(&mut simulation, 0));
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    assert!((9..=11).contains(&(get_counters(&simulation).app_height - app_height)));
+    assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(Refusal::Overloaded)), "{outcomes:?}");
+    simulation.finish()
+}
+
+#[test]
+fn collector_certifies_while_no_combiner_passes_execution_votes() -> TestResult {
+    let mut simulation = start_with_application(Config::new(46))?;
+    simulation.network.filter =
+        Some(Box::new(|message| !matches!(message, Message::ExecutionVotes { hop: Hop::Shard, .. })));
+    assert_finality_is_prompt(&mut simulation)?;
+    wait_for_new_result(&mut simulation, 6 * SECOND)?;
+    simulation.finish()
+}
+
+#[test]
+fn byzantine_proposers_and_voters_get_no_false_result_certified() -> TestResult {
+    for (validator_count, byzantine) in [(4, vec![1]), (43, Vec::from_iter((0..42).step_by(3)))] {
+        let mut simulation = start_with_application(build_config(validator_count, &byzantine))?;
+        let proposals = ProposalTactic::FalseExecutions;
+        simulation.set_tactics(Tactics { proposals, forges_execution_votes: true, ..Tactics::default() });
+        for execution_us in [10 * MILLISECOND, 1500 * MILLISECOND, 10 * MILLISECOND] {
+            let behavior = ApplicationBehavior { execution_us, ..Default::default() };
+            restart_applications(&mut simulation, 0..validator_count, behavior);
+            simulation.run_for(if validator_count == 4 { 100 * SECOND } else { 10 * SECOND })?;
+        }
+        wait_for_new_result(&mut simulation, 15 * SECOND)?;
+        assert_eq!(simulation.count_matching_executions(2), simulation.iter_certified_executions().count());
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn disjoint_set_certifies_the_results_that_the_old_set_left_pending() -> TestResult {
+    let regions = (0..8).map(|node| node % 3).collect();
+    let mut simulation = start_with_application(Config { regions, joiner_count: 4, ..Config::new(0) })?;
+    stop_applications(&mut simulation, 0..2);
+    simulation.run_for(6 * SECOND)?;
+    assert_eq!(get_counters(&simulation).get_uncertified_count(), 8);
+    simulation.start_change(&[4, 5, 6, 7], Parameters::default());
+    simulation.wait_until("the next epoch begins", 15 * SECOND, |simulation| simulation.get_epoch() == 1)?;
+    wait_for_new_result(&mut simulation, 6 * SECOND)?;
+    simulation.finish()
+}
+
+/// No application reports anything new at the handover, since all have executed the 8 pending blocks.
+#[test]
+fn remaining_validators_sign_their_pending_results_again_in_the_next_epoch() -> TestResult {
+    let regions = (0..7).map(|node| node % 3).collect();
+    let mut simulation = start_with_application(Config { regions, joiner_count: 3, ..Config::new(0) })?;
+    stop_applications(&mut simulation, 0..2);
+    simulation.run_for(6 * SECOND)?;
+    simulation.start_change(&[6, 5, 4, 3, 2, 1, 0], Parameters::default());
+    simulation.wait_until("the next epoch begins", 15 * SECOND, |simulation| simulation.get_epoch() == 1)?;
+    wait_for_new_result(&mut simulation, 6 * SECOND)?;
+    simulation.finish()
+}
+
+#[test]
+fn certification_resumes_after_random_restarts_of_validators_and_applications() -> TestResult {
+    for seed in 0..12 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut simulation = start_with_application(Config { seed, ..build_config(7, &[3]) })?;
+        simulation.set_tactics(Tactics { proposals: ProposalTactic::Variants, ..Tactics::default() });
+        for _ in 0..30 {
+            let process = rng.random_range(0..7);
+            match rng.random_range(0..8) {
+                0 => restart_processes(&mut simulation, &Vec::from_iter(0..7)),
+                1 => simulation.crash(process),
+                2 => simulation.partition(&[process, (process + 1) % 7], rng.random(), 2 * SECOND),
+                3 | 4 => (0..7).for_each(|process| simulation.start(process)),
+                _ => {
+                    let behavior = ApplicationBehavior {
+                        is_running: rng.random_bool(0.8),
+                        execution_us: rng.random_range(1..800) * MILLISECOND,
+                        version: rng.random_bool(0.3).into(),
+                    };
+                    simulation.restart_application(process, behavior);
+                }
+            }
+            simulation.run_for(rng.random_range(0..3 * SECOND))?;
+        }
+        (0..7).for_each(|process| simulation.start(process));
+        // The second restart repairs an application that a certificate in flight has shown to differ.
+        for _ in 0..2 {
+            restart_applications(&mut simulation, 0..7, ApplicationBehavior::default());
+            simulation.run_for(10 * SECOND)?;
+        }
+        wait_for_new_result(&mut simulation, 10 * SECOND)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
