@@ -111,8 +111,8 @@ impl ConfigTarget {
             }
             CONFIG_FILE => {
                 let Ok(config) = NodeConfig::read(&path) else { return false };
-                let paths = [config.genesis, config.vote_key, config.transport_key, config.share_key];
-                if !paths.iter().all(|path| self.is_inside_directory(path)) {
+                let paths = [Some(config.genesis), config.vote_key, config.transport_key, config.share_key];
+                if !paths.iter().flatten().all(|path| self.is_inside_directory(path)) {
                     return false;
                 }
             }
