@@ -20,3 +20,8 @@ None of these has numbers; they were chosen by argument, and the chosen ones are
   may be faulty. Each lookup has a thread, with at most one for each peer.
 - **Names with only IPv6 addresses.** Dialling was never at fault: `init` wrote a listener of `0.0.0.0` for every name. An existing
   `0.0.0.0` is not widened silently, because a firewall may cover only IPv4. It gets a warning.
+- **Which of two processes gets the messages.** The newest connection used to send, which is right after a restart. With a copy of the keys
+  it cut the real validator off, and only the peers logged why. Preferring the oldest would keep a forgotten process in place of its
+  replacement. Chosen: once both have answered a ping, the process at the listed address, which one more dial identifies.
+- **Failing dials.** One failure proves nothing, because a restart or a change of the set causes the same errors. A cause is logged after 10 s.
+  A refused or unanswered connect is logged only while no peer is connected, since the status already lists a validator that is down.
