@@ -8,12 +8,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use tiercert_storage::{Error, Reader};
-use tiercert_types::{Hash, Height, ValidatorIndex};
+use tiercert_storage::{Error, Owner, Reader};
+use tiercert_types::{Hash, Height};
 
 use crate::{
     error::InputError,
     history::{Event, Header, Recorder, find_histories, read_header},
+    membership::Membership,
     output_directory::OutputDirectory,
 };
 
@@ -57,9 +58,10 @@ pub fn audit_run(directory: &Path) -> anyhow::Result<usize> {
 /// Records each disk's intact prefix, and the blocks and repeated transactions of the longest one. Only with
 /// `reads_all` does it look for damage in the older parts of the other disks. Returns the greatest height.
 pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool) -> anyhow::Result<u64> {
+    let membership = Membership::new(&header.genesis, &header.joiner_keys);
     let open_disk = |validator: u32| {
         let path = &header.data_directories[&validator];
-        tiercert_storage::open(path, header.genesis.chain_id, ValidatorIndex(validator))
+        tiercert_storage::open(path, header.genesis.chain_id, membership.get_owner(validator))
             .map(|(_, reader, _)| reader)
     };
     let audit_disk = |validator: u32, reads_all: bool| {
@@ -118,10 +120,11 @@ fn find_longest_prefix(
 pub(crate) fn audit_killed_disk(
     path: &Path,
     chain_id: Hash,
+    owner: Owner,
     validator: u32,
     time_us: i64,
 ) -> anyhow::Result<Event> {
-    let tip = tiercert_storage::open(path, chain_id, ValidatorIndex(validator))
+    let tip = tiercert_storage::open(path, chain_id, owner)
         .and_then(|(_, reader, _)| find_intact_tip(&reader, false, &BTreeSet::new()));
     let (height, block_hash) = tip.with_context(|| format!("cannot audit {}", path.display()))?;
     Ok(Event::DiskAtKill { validator, time_us, height, block_hash })
@@ -162,7 +165,7 @@ fn find_intact_tip(
 #[cfg(test)]
 mod tests {
     use tiercert_crypto::testing::TestChain;
-    use tiercert_types::{Genesis, Record, Transaction};
+    use tiercert_types::{Genesis, Record, Transaction, ValidatorIndex};
 
     use super::*;
     use crate::history::History;

@@ -1,10 +1,11 @@
-//! Which validators can reach a quorum under a set of faults.
+//! Which nodes can reach a quorum under a set of faults.
 
 use std::collections::HashMap;
 
-use tiercert_types::get_threshold;
-
-use crate::scenario::{Direction, Fault};
+use crate::{
+    membership::ValidatorSet,
+    scenario::{Direction, Fault},
+};
 
 /// What a fault does to the links of its targets.
 #[derive(Clone, Copy)]
@@ -35,16 +36,18 @@ pub(crate) enum Reachability {
 pub(crate) struct Connectivity {
     /// Whether t running validators reach each other.
     pub has_quorum: bool,
+    /// By node.
     pub reachabilities: Vec<Reachability>,
 }
 
 impl Connectivity {
     pub fn compute<'a>(
-        validator_count: usize,
+        node_count: usize,
+        set: &ValidatorSet,
         effects: impl IntoIterator<Item = (Effect, &'a [u32])>,
     ) -> Self {
-        // A running validator has the list of the partitions that target it. Equal lists reach each other.
-        let (mut sides, mut directions) = (vec![Some(Vec::new()); validator_count], Vec::new());
+        // A running node has the list of the partitions that target it. Equal lists reach each other.
+        let (mut sides, mut directions) = (vec![Some(Vec::new()); node_count], Vec::new());
         for (effect, targets) in effects {
             match effect {
                 Effect::Halt => targets.iter().for_each(|&target| sides[target as usize] = None),
@@ -57,8 +60,9 @@ impl Connectivity {
             }
         }
         let mut side_sizes = HashMap::<&Vec<usize>, usize>::new();
-        sides.iter().flatten().for_each(|side| *side_sizes.entry(side).or_default() += 1);
-        let quorum = side_sizes.into_iter().find(|(_, size)| *size >= get_threshold(validator_count));
+        let member_sides = set.iter_nodes().filter_map(|node| sides[node as usize].as_ref());
+        member_sides.for_each(|side| *side_sizes.entry(side).or_default() += 1);
+        let quorum = side_sizes.into_iter().find(|(_, size)| *size >= set.get_threshold());
         let receives_from = |side: &[usize], sender_side: &[usize]| {
             directions.iter().enumerate().all(|(partition, &direction)| {
                 match (sender_side.contains(&partition), side.contains(&partition)) {
@@ -84,7 +88,11 @@ mod tests {
     use super::*;
 
     fn compute_connectivity(direction: Direction, partitioned: &[u32], killed: &[u32]) -> Connectivity {
-        Connectivity::compute(10, [(Effect::Partition(direction), partitioned), (Effect::Halt, killed)])
+        Connectivity::compute(
+            10,
+            &ValidatorSet::for_genesis(10),
+            [(Effect::Partition(direction), partitioned), (Effect::Halt, killed)],
+        )
     }
 
     #[test]

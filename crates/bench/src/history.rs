@@ -2,6 +2,8 @@
 //!
 //! It is synced every second, after an [`Event::Checksum`]. A file that ends early lacks the gzip checksum, and is
 //! valid up to the last such event or, if its header has no id, up to its last complete line.
+//!
+//! A `validator` or a target is a node index, which stays the same in every epoch.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
 use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, UnexpectedExit};
 use tiercert_types::{
-    Finality, Genesis, Hash, Level, Slot,
+    EpochProof, Finality, Genesis, Hash, Level, PublicKey, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
 };
 
@@ -55,6 +57,9 @@ pub struct Header {
     pub host: usize,
     /// Without the keys that only validators need.
     pub genesis: Genesis,
+    /// The vote keys of the nodes outside the genesis that an epoch may list, by node.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub joiner_keys: BTreeMap<u32, PublicKey>,
     /// The slot at the end of the warm-up, from whose time all `_us` times count.
     pub first_slot: Slot,
     /// Whether the process started after the warm-up had begun, as it does after a power loss.
@@ -85,6 +90,8 @@ pub struct SubscriberRecord {
 #[serde(rename_all = "snake_case")]
 pub enum Event {
     Observation(Box<Observation>),
+    /// A handover that an observer has verified. It precedes this host's observations of that epoch.
+    Epoch(Box<EpochProof>),
     /// A validator sent something that the client library rejected.
     InvalidResponse(String),
     /// A stream delivered a certified block that does not extend the previous one.

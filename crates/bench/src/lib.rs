@@ -16,6 +16,7 @@ mod coordination;
 mod error;
 pub mod history;
 mod hosts;
+mod membership;
 mod outages;
 mod output;
 mod output_directory;

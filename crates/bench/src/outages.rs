@@ -90,12 +90,21 @@ impl Phases {
     fn new(recording: &Recording, disruptions: &[Disruption]) -> Self {
         let changes = disruptions.iter().flat_map(|other| [Some(other.span.start_us), other.span.end_us]);
         let mut times = Vec::from_iter(changes.flatten().chain([recording.get_start_us()]));
+        let epoch_starts = recording.list_epoch_starts();
+        times.extend(epoch_starts.iter().map(|&(start_us, _)| start_us.max(recording.get_start_us())));
         times.sort_unstable();
         times.dedup();
         let phases = times.into_iter().map(|time_us| {
             let active = disruptions.iter().filter(|disruption| disruption.span.contains(time_us));
             let effects = active.map(|disruption| (disruption.effect, &disruption.targets[..]));
-            (time_us, Connectivity::compute(recording.plan.scenario.validators, effects))
+            let &(_, epoch) = epoch_starts
+                .iter()
+                .rfind(|(start_us, _)| *start_us <= time_us)
+                .expect("epoch 0 starts at i64::MIN");
+            (
+                time_us,
+                Connectivity::compute(recording.plan.get_node_count(), recording.get_set(epoch), effects),
+            )
         });
         Self(phases.collect())
     }

@@ -91,6 +91,10 @@ impl Plan {
         self.hosts.len().max(1)
     }
 
+    pub fn get_node_count(&self) -> usize {
+        self.placements.len()
+    }
+
     pub fn get_placement(&self, validator: u32) -> Placement {
         self.placements[validator as usize]
     }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 
-use tiercert_types::Slot;
+use tiercert_types::{Epoch, EpochProof, Level, Slot};
 
 use crate::{
     applied_faults::AppliedFaults,
@@ -17,6 +17,7 @@ use crate::{
         Event, Header, History, MIN_EVENT_BYTES, Observation, Outcome, Probe, SizeBudget, find_histories,
         parse_history_part,
     },
+    membership::{Membership, ValidatorSet},
     parallel::map_in_parallel,
     plan::{Plan, PlannedFault},
     schedule::Schedule,
@@ -27,6 +28,7 @@ pub struct Recording {
     pub(crate) plan: Arc<Plan>,
     /// Ordered by host, and then by age.
     pub(crate) histories: Vec<History>,
+    pub(crate) membership: Membership,
     faults: AppliedFaults,
     transactions: OnceLock<Vec<RecordedTransaction>>,
 }
@@ -106,9 +108,22 @@ impl Recording {
             );
         }
         let plan = Arc::new(Plan::new(first.scenario.clone(), first.hosts.clone())?);
+        let (validator_count, node_count) = (first.genesis.validators.len(), plan.get_node_count());
+        ensure!(
+            (1..=node_count).contains(&validator_count),
+            "the genesis has {validator_count} validators, and the scenario has {node_count} nodes"
+        );
+        ensure!(
+            first.joiner_keys.keys().all(|&node| (node as usize) < node_count),
+            "joiner_keys names an unknown node"
+        );
+        let mut membership = Membership::new(&first.genesis, &first.joiner_keys);
+        for proof in list_epoch_proofs(&histories) {
+            membership.add_epoch(proof)?;
+        }
         let histories = remove_copies(histories)?;
         let faults = AppliedFaults::collect(&plan, &histories);
-        Ok(Self { plan, histories, faults, transactions: OnceLock::new() })
+        Ok(Self { plan, histories, membership, faults, transactions: OnceLock::new() })
     }
 
     /// Returns the header of one history. Only its host's own fields differ from those of the others.
@@ -135,6 +150,27 @@ impl Recording {
             Event::Probe(probe) => Some(&**probe),
             _ => None,
         })
+    }
+
+    /// Returns the latest set for an unknown `epoch`, whose certificates are a violation.
+    pub(crate) fn get_set(&self, epoch: Epoch) -> &ValidatorSet {
+        self.membership.find_set(epoch).unwrap_or(self.membership.get_latest_set())
+    }
+
+    /// Returns the time from which each epoch's set decides finality: when an observer first had the full certificate of
+    /// the previous epoch's last block, or else the slot of that block.
+    pub(crate) fn list_epoch_starts(&self) -> Vec<(i64, Epoch)> {
+        let mut proofs = list_epoch_proofs(&self.histories);
+        proofs.dedup_by_key(|proof| proof.epoch);
+        let starts = proofs.into_iter().map(|proof| {
+            let last_block = &proof.finality;
+            let observations = (self.iter_observations()).filter(|other| {
+                other.level >= Level::Full && other.finality.block_hash == last_block.block_hash
+            });
+            let time_us = observations.map(|observation| observation.time_us).min();
+            (time_us.unwrap_or(self.get_slot_time_us(last_block.header.slot)), proof.epoch)
+        });
+        [(i64::MIN, Epoch::ZERO)].into_iter().chain(starts).collect()
     }
 
     /// Returns the start of the warm-up.
@@ -215,7 +251,7 @@ impl Recording {
         });
         let (plan, histories) = (self.plan.clone(), Vec::from_iter(histories));
         let faults = AppliedFaults::collect(&plan, &histories);
-        Self { plan, histories, faults, transactions: OnceLock::new() }
+        Self { plan, histories, membership: self.membership.clone(), faults, transactions: OnceLock::new() }
     }
 
     /// Returns when a fault next restarted `validator` after `time_us`.
@@ -274,6 +310,17 @@ impl Recording {
         }
         by_host.into_iter().flatten().collect()
     }
+}
+
+/// Returns the proofs that all hosts recorded, by ascending epoch.
+pub(crate) fn list_epoch_proofs(histories: &[History]) -> Vec<&EpochProof> {
+    let events = histories.iter().flat_map(|history| &history.events);
+    let mut proofs = Vec::from_iter(events.filter_map(|event| match event {
+        Event::Epoch(proof) => Some(&**proof),
+        _ => None,
+    }));
+    proofs.sort_by_key(|proof| proof.epoch);
+    proofs
 }
 
 /// Keeps the longest of the histories of which one begins with all of another. Two with the same id must be such.

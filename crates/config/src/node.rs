@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tiercert_types::rules::{Check, check_range};
+use tiercert_types::rules::{Check, check_range, parse_port};
 use tiercert_types::{
     Genesis, Hash, Limits,
     development::{Faults, Shaping},
@@ -99,10 +99,26 @@ pub struct DevelopmentConfig {
     /// Replaces the host of each validator's address with this one plus its index, for the packet emulator.
     #[serde(skip_serializing_if = "is_default")]
     pub first_peer_ip: Option<Ipv4Addr>,
+    /// The peer port of each of the emulator's nodes. A validator with one of these ports has that port's index for
+    /// `first_peer_ip`, in every epoch.
+    #[serde(skip_serializing_if = "is_default")]
+    pub peer_ports: Vec<u16>,
     #[serde(skip_serializing_if = "is_default")]
     pub shaping: Shaping,
     #[serde(skip_serializing_if = "is_default")]
     pub faults: Faults,
+}
+
+impl DevelopmentConfig {
+    /// Returns the address at which this node reaches the validator whose roster entry has `address`.
+    pub fn translate_address(&self, address: &str, validator_index: u32) -> String {
+        let (Some(first_ip), Some(port)) = (self.first_peer_ip, parse_port(address)) else {
+            return address.to_owned();
+        };
+        let node_index = self.peer_ports.iter().position(|&other| other == port);
+        let offset = node_index.map_or(validator_index, |index| index as u32);
+        format!("{}:{port}", Ipv4Addr::from_bits(first_ip.to_bits().wrapping_add(offset)))
+    }
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -290,4 +306,19 @@ fn resolve_path(path: &Path) -> Option<PathBuf> {
     let path = std::path::absolute(path).ok()?;
     path.ancestors()
         .find_map(|prefix| Some(prefix.canonicalize().ok()?.join(path.strip_prefix(prefix).ok()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_emulated_address_follows_the_port_and_otherwise_the_validator_index() {
+        let mut config = DevelopmentConfig::default();
+        assert_eq!(config.translate_address("127.0.0.1:9002", 5), "127.0.0.1:9002");
+        config.first_peer_ip = Some(Ipv4Addr::new(240, 1, 0, 0));
+        assert_eq!(config.translate_address("127.0.0.1:9002", 5), "240.1.0.5:9002");
+        config.peer_ports = vec![9000, 9001, 9002];
+        assert_eq!(config.translate_address("127.0.0.1:9002", 5), "240.1.0.2:9002");
+    }
 }

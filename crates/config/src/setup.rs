@@ -5,13 +5,12 @@
 //! validator that can start has had its first log, and a marked share never gets another.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use tiercert_crypto::{BlsScheme, ShareSecret};
-use tiercert_types::rules::parse_port;
 use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
@@ -74,12 +73,8 @@ pub struct Initialization {
 /// of the proofs of possession, and no other validator's key is decoded.
 pub fn load_node(config_path: &Path) -> Result<NodeSetup> {
     let (config, mut genesis) = read_config_and_genesis(config_path)?;
-    if let Some(first_ip) = config.development.first_peer_ip {
-        for entry in &mut genesis.validators {
-            let port = parse_port(&entry.address).expect("read_genesis has checked the address");
-            entry.address =
-                format!("{}:{port}", Ipv4Addr::from_bits(first_ip.to_bits().wrapping_add(entry.index)));
-        }
+    for entry in &mut genesis.validators {
+        entry.address = config.development.translate_address(&entry.address, entry.index);
     }
     let genesis = Arc::new(genesis);
     Ok(match config.share_key.as_deref().map(ShareFile::read).transpose()? {

@@ -93,6 +93,9 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
                     .network
                     .has_emulator
                     .then(|| tiercert_emulator::get_peer_address(index as usize, 0)),
+                peer_ports: (spec.validators.iter().filter(|_| spec.network.has_emulator))
+                    .map(|node| node.listen_address.port())
+                    .collect(),
                 shaping: spec.network.get_shaping(&validator.region),
                 faults: validator.faults.clone(),
             },

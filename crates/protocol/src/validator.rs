@@ -435,7 +435,7 @@ impl Validator {
         self.threshold.fill_statistics(&mut statistics);
         self.readiness.fill_statistics(&mut statistics);
         let roles = self.overlay.get_role_assignment(&self.chain, &self.context);
-        Diagnostics { statistics, roles, traces: self.traces.to_vec() }
+        Diagnostics { epoch: self.context.config.epoch, statistics, roles, traces: self.traces.to_vec() }
     }
 
     /// Every certificate passes through here before the chain holds it, since any may show that the log is old.

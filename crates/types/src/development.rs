@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{Epoch, Slot};
 
 #[derive(
     Clone,
@@ -208,6 +208,9 @@ pub struct FollowerStatistics {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Diagnostics {
+    /// The epoch whose validator indices the other fields have.
+    #[serde(default)]
+    pub epoch: Epoch,
     pub statistics: Statistics,
     pub roles: RoleAssignment,
     /// The 64 most recent heights.

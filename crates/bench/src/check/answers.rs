@@ -132,9 +132,11 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
         skews.iter().any(|skew| {
             let start_us = skew.start_us.unwrap_or(recording.get_start_us());
             let age_us = time_us.saturating_sub(start_us);
-            skew.targets.len() > recording.get_header().genesis.get_fault_bound()
-                || (skew.targets.contains(&validator)
-                    && age_us <= get_staleness_limit_us(scenario, Level::Preliminary))
+            recording.membership.iter_sets().any(|(_, set)| {
+                set.iter_nodes().filter(|node| skew.targets.binary_search(node).is_ok()).count()
+                    > set.get_fault_bound()
+            }) || (skew.targets.contains(&validator)
+                && age_us <= get_staleness_limit_us(scenario, Level::Preliminary))
         })
     };
     let margin_us = CLOCK_TOLERANCE_US + scenario.block_interval_ms as i64 * 1000;

@@ -14,15 +14,20 @@ use super::{
 use crate::{
     history::{Event, Observation},
     parallel::map_in_parallel,
-    recording::Recording,
+    recording::{Recording, list_epoch_proofs},
 };
 
-/// Every certificate verifies against the genesis, and proves the level of its stream.
+/// Every certificate verifies against the genesis and the recorded handovers, and proves the level of its stream.
 pub(super) fn check_certificates(recording: &Recording, violations: &mut Violations) {
     let verifier = match Verifier::new(&recording.get_header().genesis) {
         Ok(verifier) => verifier,
         Err(error) => return violations.add("P2", format!("the genesis is invalid: {error}")),
     };
+    for proof in list_epoch_proofs(&recording.histories) {
+        if let Err(error) = verifier.add_epoch(proof) {
+            violations.add("P2", format!("the proof of epoch {} does not verify: {error}", proof.epoch));
+        }
+    }
     // Most observers receive the same object, which is verified once.
     let mut observations: Vec<&Observation> = recording.iter_observations().collect();
     observations.sort_by_key(|observation| (observation.finality.header.height, observation.level));
@@ -66,6 +71,7 @@ pub(super) fn check_agreement(recording: &Recording, violations: &mut Violations
                 add_block(header.height, observation.finality.block_hash);
                 add_block(header.height.saturating_sub(1), header.parent_hash);
             }
+            Event::Epoch(ref proof) => add_block(proof.finality.header.height, proof.finality.block_hash),
             Event::Probe(ref probe) => {
                 probe.block.into_iter().for_each(|(height, hash)| add_block(height, hash))
             }

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use tiercert_report::results::Violation;
+use tiercert_types::Epoch;
 
 use super::violations::format_time;
 use crate::{history::Observation, plan::PlannedFault, recording::Recording, scenario::FaultKind};
@@ -18,7 +19,7 @@ pub(super) fn compute_quorum_lead_us(recording: &Recording, observation: &Observ
     let total_lead_us: i64 = recording.get_faults().iter().map(|(_, fault)| get_lead_us(fault)).sum();
     let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
     let earliest_vote_us = slot_time_us.saturating_sub(total_lead_us);
-    let mut leads_us = vec![0_i64; recording.plan.scenario.validators];
+    let mut leads_us = vec![0_i64; recording.plan.get_node_count()];
     for (index, fault) in recording.get_fault_parts() {
         // The recorded start follows the actual one, and the planned start precedes it.
         let has_started = recording.plan.faults[*index].start_us <= Some(observation.time_us);
@@ -33,8 +34,9 @@ pub(super) fn compute_quorum_lead_us(recording: &Recording, observation: &Observ
             }
         }
     }
-    let threshold = tiercert_types::get_threshold(leads_us.len());
-    *leads_us.select_nth_unstable_by_key(threshold - 1, |&lead_us| Reverse(lead_us)).1
+    let set = recording.get_set(Epoch(observation.finality.header.epoch));
+    let mut voter_leads_us = Vec::from_iter(set.iter_nodes().map(|node| leads_us[node as usize]));
+    *voter_leads_us.select_nth_unstable_by_key(set.get_threshold() - 1, |&lead_us| Reverse(lead_us)).1
 }
 
 /// Returns the greatest injected clock error by which a validator may have been behind.

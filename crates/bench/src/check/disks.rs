@@ -12,7 +12,7 @@ use crate::{
     scenario::FaultKind,
 };
 
-/// The disks that hold the highest block that an observer saw as saved.
+/// The disks that hold the highest block that an observer saw as saved, among the validators of that certificate's epoch.
 pub(crate) struct SavedDisks {
     height: Height,
     pub holder_count: usize,
@@ -25,7 +25,8 @@ impl SavedDisks {
     pub fn new(recording: &Recording) -> Self {
         let saved =
             recording.iter_observations().filter_map(|observation| observation.finality.saved.as_ref());
-        let height = saved.map(|certificate| certificate.height).max().unwrap_or_default();
+        let (height, epoch) =
+            saved.map(|certificate| (certificate.height, certificate.epoch)).max().unwrap_or_default();
         let mut holds_height = BTreeMap::from_iter(
             find_final_heights(recording).into_iter().map(|(validator, tip)| (validator, tip >= height)),
         );
@@ -37,12 +38,12 @@ impl SavedDisks {
                 holds_height.insert(validator, true);
             }
         }
-        let genesis = &recording.get_header().genesis;
+        let set = recording.get_set(epoch);
         Self {
             height,
-            holder_count: holds_height.values().filter(|holds| **holds).count(),
-            unaudited_count: genesis.validators.len().saturating_sub(holds_height.len()),
-            required_count: if height == 0 { 0 } else { genesis.get_fault_bound() + 1 },
+            holder_count: set.iter_nodes().filter(|node| holds_height.get(node) == Some(&true)).count(),
+            unaudited_count: set.iter_nodes().filter(|node| !holds_height.contains_key(node)).count(),
+            required_count: if height == 0 { 0 } else { set.get_fault_bound() + 1 },
         }
     }
 
@@ -160,9 +161,12 @@ pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violatio
             .max();
         let restart_us = kill_time_us.and_then(|time_us| recording.find_restart_us(validator, time_us));
         let restart_us = restart_us.into_iter().chain(rejoin_us).min();
+        let sets = recording.membership.iter_sets();
+        let indices =
+            BTreeMap::from_iter(sets.filter_map(|(epoch, set)| Some((epoch, set.find_index(validator)?))));
         let mut above_tip = certificates.iter().take_while(|(certificate, _)| certificate.height > tip);
         let contradiction = above_tip.find(|(certificate, observation)| {
-            certificate.signers.contains(validator)
+            indices.get(&certificate.epoch).is_some_and(|&index| certificate.signers.contains(index))
                 && Some(recording.get_slot_time_us(observation.finality.header.slot)) > last_loss_us
                 && restart_us.is_none_or(|restart_us| observation.time_us < restart_us)
         });

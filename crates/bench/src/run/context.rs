@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tiercert_client::{Client, EndpointError, Failure, Height, Options};
-use tiercert_types::{Genesis, Transaction};
+use tiercert_types::{Epoch, Genesis, Transaction};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     coordination::Clock,
     history::{Event, FinalTransaction, Recorder},
+    membership::Membership,
     plan::Plan,
 };
 
@@ -18,6 +19,8 @@ pub(super) struct Context {
     pub plan: Arc<Plan>,
     pub host: usize,
     pub genesis: Arc<Genesis>,
+    /// With the epochs that this host's observers have verified.
+    pub membership: Arc<Mutex<Membership>>,
     /// The `host:port` of the API of each validator and follower.
     pub api_addresses: Vec<String>,
     pub clock: Arc<Clock>,
@@ -73,6 +76,17 @@ impl Context {
 
     pub fn draw_final_transaction(&self) -> Option<(FinalTransaction, Transaction)> {
         self.final_transactions.lock().values().choose(&mut rand::rng()).cloned()
+    }
+
+    /// Records the handovers that `client` has verified, and no other client of this host.
+    pub fn record_epochs(&self, client: &Client) {
+        for proof in client.get_verifier().get_epoch_proofs(Epoch::MAX) {
+            let mut membership = self.membership.lock();
+            // The analysis reports an error from the recorded proof.
+            if membership.add_epoch(&proof).unwrap_or(true) {
+                self.recorder.record(Event::Epoch(Box::new((*proof).clone())));
+            }
+        }
     }
 
     /// Records `error` if a validator sent an invalid answer. No injected fault makes an API do that.

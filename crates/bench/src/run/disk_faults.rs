@@ -9,7 +9,8 @@ use std::{
 
 use memchr::memmem;
 use tiercert_devnet::LocalNode;
-use tiercert_types::{Hash, Height, ValidatorIndex};
+use tiercert_storage::Owner;
+use tiercert_types::{Hash, Height};
 
 use crate::audit::record_injected_damage;
 
@@ -48,8 +49,8 @@ pub(super) fn restore_backup(local: &LocalNode, fault: usize) -> io::Result<()> 
 
 /// Flips one bit in every stored copy of each recent block below the tip, whose damage would pass for a torn
 /// write. It finds the blocks by their content, so it does not depend on the log's format.
-pub(super) fn damage_recent_blocks(directory: &Path, chain_id: Hash, validator: u32) -> anyhow::Result<()> {
-    let (writer, reader, _) = tiercert_storage::open(directory, chain_id, ValidatorIndex(validator))?;
+pub(super) fn damage_recent_blocks(directory: &Path, chain_id: Hash, owner: Owner) -> anyhow::Result<()> {
+    let (writer, reader, _) = tiercert_storage::open(directory, chain_id, owner)?;
     let tip_height = reader.get_tip_height();
     let heights = tip_height
         .saturating_sub(DAMAGED_BLOCK_COUNT)
@@ -96,7 +97,7 @@ mod tests {
     fn every_recent_block_below_the_tip_is_damaged_whether_or_not_it_is_empty() {
         let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
         let (path, chain_id) = (&directory.path().join("data"), chain.genesis.chain_id);
-        let (mut writer, ..) = tiercert_storage::open(path, chain_id, ValidatorIndex(0)).unwrap();
+        let (mut writer, ..) = tiercert_storage::open(path, chain_id, Owner::Follower).unwrap();
         let mut parent: Option<FinalBlock> = None;
         for slot in 1..=5 {
             let transaction =
@@ -106,8 +107,8 @@ mod tests {
         }
         writer.sync().unwrap();
         drop(writer);
-        damage_recent_blocks(path, chain_id, 0).unwrap();
-        let (_, reader, _) = tiercert_storage::open(path, chain_id, ValidatorIndex(0)).unwrap();
+        damage_recent_blocks(path, chain_id, Owner::Follower).unwrap();
+        let (_, reader, _) = tiercert_storage::open(path, chain_id, Owner::Follower).unwrap();
         reader.scrub(Height(1), u64::MAX).unwrap();
         assert_eq!(
             (reader.get_damaged_heights(), reader.get_tip_height()),

@@ -22,8 +22,9 @@ struct Queue {
 impl Queue {
     fn audit_disks(&self, is_parallel: bool) -> anyhow::Result<()> {
         let audit_disk = |(validator, path): (u32, PathBuf)| {
+            let owner = self.context.membership.lock().get_owner(validator);
             let event =
-                audit_killed_disk(&path, self.context.genesis.chain_id, validator, self.killed_at_us)?;
+                audit_killed_disk(&path, self.context.genesis.chain_id, owner, validator, self.killed_at_us)?;
             self.context.recorder.record(event);
             Ok(())
         };

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tiercert_client::{Client, FollowEvent, Options, Start};
-use tiercert_types::Level;
+use tiercert_types::{Epoch, Level};
 use tokio::runtime::Runtime;
 
 use super::context::{Context, start_runtime};
@@ -38,6 +38,7 @@ impl Observers {
                     level,
                     validators: planned.validators.clone(),
                     start: Start::Height(1),
+                    recorded_epoch: Epoch::ZERO,
                     slot_time_us: Arc::new(AtomicI64::new(i64::MIN)),
                 };
                 slot_times_us.push((level, stream.slot_time_us.clone()));
@@ -71,6 +72,7 @@ struct Stream {
     level: Level,
     validators: Vec<u32>,
     start: Start,
+    recorded_epoch: Epoch,
     slot_time_us: Arc<AtomicI64>,
 }
 
@@ -115,6 +117,10 @@ impl Stream {
                         Start::After { height: finality.header.height, block_hash: finality.block_hash };
                     let observation =
                         Observation { observer: self.observer, level, validator, time_us, finality };
+                    let epoch = self.client.get_verifier().get_latest_epoch();
+                    if std::mem::replace(&mut self.recorded_epoch, epoch) < epoch {
+                        context.record_epochs(&self.client);
+                    }
                     context.recorder.record(Event::Observation(Box::new(observation)));
                     self.slot_time_us.store(slot_time_us, Ordering::Relaxed);
                 }

@@ -280,7 +280,8 @@ impl<'a> Timeline<'a> {
             FaultKind::WipeDisk => Ok(empty_directory(&local.data_dir)?),
             FaultKind::RollbackDisk => Ok(restore_backup(local, fault)?),
             FaultKind::DamageDisk => {
-                damage_recent_blocks(&local.data_dir, context.genesis.chain_id, validator)
+                let owner = context.membership.lock().get_owner(validator);
+                damage_recent_blocks(&local.data_dir, context.genesis.chain_id, owner)
             }
             _ => Ok(()),
         })?;

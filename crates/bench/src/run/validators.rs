@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use tiercert_devnet::{Cluster, Exit, LocalNode, fetch_diagnostics, put_faults, reset_maxima};
 use tiercert_types::development::{Diagnostics, Faults};
 
@@ -21,6 +22,7 @@ use super::{
 };
 use crate::{
     connectivity::{Connectivity, Effect},
+    membership::Membership,
     plan::Plan,
     scenario::{Direction, Fault, FaultKind},
 };
@@ -30,6 +32,7 @@ const MAX_CLOCK_ERROR_US: i64 = 1_000_000;
 
 pub(super) struct Validators {
     pub cluster: Cluster,
+    pub membership: Arc<Mutex<Membership>>,
     pub sampler: Sampler,
     /// It owns the emulator, if any, which must run for as long as the processes do.
     pub network_meter: NetworkMeter,
@@ -52,7 +55,9 @@ pub(super) struct Validators {
 impl Validators {
     /// `cluster` has no process yet. The first [`Self::apply_faults`] spawns them.
     pub fn new(plan: Arc<Plan>, cluster: Cluster, network_meter: NetworkMeter) -> Self {
+        let membership = Membership::new(&cluster.get_layout().genesis, &BTreeMap::new());
         Self {
+            membership: Arc::new(Mutex::new(membership)),
             killed: cluster.get_layout().validators.keys().copied().collect(),
             cluster,
             sampler: Sampler::default(),
@@ -89,7 +94,11 @@ impl Validators {
         let exited = self.select_local(|validator| self.cluster.get_pid(validator).is_none());
         let effects =
             self.iter_active().filter_map(|(fault, targets)| Some((Effect::from_fault(fault)?, targets)));
-        Connectivity::compute(self.plan.scenario.validators, effects.chain([(Effect::Halt, &exited[..])]))
+        Connectivity::compute(
+            self.plan.get_node_count(),
+            self.membership.lock().get_latest_set(),
+            effects.chain([(Effect::Halt, &exited[..])]),
+        )
     }
 
     /// Whether an injected clock error entitles `validator` to refuse requests.
@@ -140,7 +149,8 @@ impl Validators {
         Ok(())
     }
 
-    /// Reads the counters of those of `validators` that have a process here, and returns their diagnostics.
+    /// Reads the counters of those of `validators` that have a process here, and returns their diagnostics, with
+    /// node indices.
     pub fn take_readings(&mut self, validators: &[u32], spacing: Duration) -> Vec<(u32, Diagnostics)> {
         // Every validator is read just before the measured window, so its maxima cover only that.
         let fetch = if self.sampler.is_measuring { fetch_diagnostics } else { reset_maxima };
@@ -152,7 +162,9 @@ impl Validators {
         let mut results = Vec::new();
         for (validator, time, process, diagnostics) in readings.into_iter().flatten() {
             self.sampler.add_process_reading(validator, time, process);
-            if let Some(diagnostics) = diagnostics {
+            if let Some(diagnostics) =
+                diagnostics.and_then(|reading| self.membership.lock().translate_diagnostics(reading))
+            {
                 self.sampler.add_statistics(validator, &diagnostics.statistics);
                 results.push((validator, diagnostics));
             }

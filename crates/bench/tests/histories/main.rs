@@ -3,6 +3,7 @@
 mod answers;
 mod availability;
 mod disks;
+mod epochs;
 mod exemptions;
 mod files;
 mod limits;

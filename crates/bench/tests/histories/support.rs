@@ -11,7 +11,7 @@ use tiercert_bench::{
 use tiercert_client::Height;
 use tiercert_crypto::testing::TestChain;
 use tiercert_report::results::{Summary, UnexpectedExit};
-use tiercert_types::{FinalBlock, Level};
+use tiercert_types::{EpochStart, FinalBlock, Level};
 
 pub const FIRST_SLOT: u64 = 100;
 pub const SLOT_US: i64 = 500_000;
@@ -40,14 +40,21 @@ impl Run {
     }
 
     pub fn with_slots(slots: &[u64]) -> Self {
-        let chain = TestChain::new(4, 1);
+        Self::with_epochs(&[(TestChain::new(4, 1), slots)])
+    }
+
+    /// Each item has the keys of an epoch, and the slots of its blocks. The first one has all nodes.
+    pub fn with_epochs(epochs: &[(TestChain, &[u64])]) -> Self {
+        let chain = epochs[0].0.clone();
+        let node_count = chain.genesis.validators.len() as u32;
         assert_eq!(chain.genesis.block_interval_ms as i64 * 1000, SLOT_US);
         let header = Header {
             id: None,
-            scenario: Scenario::parse(SCENARIO, &[]).unwrap(),
+            scenario: Scenario::parse(SCENARIO, &[format!("validators={node_count}")]).unwrap(),
             hosts: Vec::new(),
             host: 0,
             genesis: (*chain.genesis).clone(),
+            joiner_keys: Default::default(),
             first_slot: FIRST_SLOT,
             has_joined_late: false,
             join_time_us: None,
@@ -58,11 +65,25 @@ impl Run {
             startup: None,
         };
         let mut run = Self { chain, history: History { header, events: Vec::new() } };
-        run.history.header.scenario.duration_s = (slots[slots.len() - 1] + 1) as f64 / 2.0;
         let mut parent: Option<FinalBlock> = None;
-        for slot in slots {
-            let block = run.chain.build_final_block(parent.as_ref(), FIRST_SLOT + slot, &[]);
-            let finality = run.chain.build_finality(&block);
+        for (epoch, slot) in epochs
+            .iter()
+            .enumerate()
+            .flat_map(|(epoch, (_, slots))| slots.iter().map(move |slot| (epoch, slot)))
+        {
+            run.history.header.scenario.duration_s = (slot + 1) as f64 / 2.0;
+            let (chain, slots) = &epochs[epoch];
+            let block = match epochs.get(epoch + 1).filter(|_| slots.last() == Some(slot)) {
+                None => chain.build_final_block(parent.as_ref(), FIRST_SLOT + slot, &[]),
+                Some((next, _)) => {
+                    let block = chain.build_last_block(parent.as_ref(), FIRST_SLOT + slot, &[], next);
+                    run.add_event(Event::Epoch(Box::new(
+                        EpochStart::new(next.get_epoch_info(), &block).to_proof(),
+                    )));
+                    block
+                }
+            };
+            let finality = chain.build_finality(&block);
             for (observer, level) in (0..2).flat_map(|observer| Level::ALL.map(|level| (observer, level))) {
                 let time_us = *slot as i64 * SLOT_US + (level as i64 + 1) * 100_000 + observer as i64 * 1000;
                 let observation =
@@ -72,7 +93,7 @@ impl Run {
             parent = Some(block);
         }
         let tip = parent.unwrap().block;
-        for validator in 0..4 {
+        for validator in 0..node_count {
             run.add_event(Event::Disk { validator, height: tip.header.height, block_hash: tip.hash });
         }
         for ordinal in 0..run.summarize().transactions.scheduled {
