@@ -138,4 +138,3 @@ offers, which B lacks. The other 22 miss a limit. None broke a safety check. The
 | Three batches and a cut take four trees | The CPU column | Fewer stripes and announcements for small batches, and inline bodies at low load |
 | Transactions and acknowledgements go straight to a source | Not measured above 120 validators | Pass both through the combiners |
 | A source can sign two batches, report a false tip, serve one proposer only, flood its lane or take transactions slowly | Only crashed, frozen and withholding sources were tested | Add these tactics to the adversary, and inline space against censorship |
-| A draining validator withholds all lane messages | `silence.rs` lists none | Allow its transactions and requests |

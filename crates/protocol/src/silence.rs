@@ -2,7 +2,7 @@
 //!
 //! A kind of message that is not listed here is withheld, so a new kind cannot make a trial pass by mistake.
 
-use crate::message::{Message, Scope, SurveyStep, VerifiedMessage};
+use crate::message::{LaneMessage, Message, Scope, SurveyStep, VerifiedMessage};
 
 /// Returns the part of `message` that a silent validator sends. `is_loopback` is whether no peer receives it.
 pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<VerifiedMessage> {
@@ -16,6 +16,7 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
         | Message::ClockRequest { .. }
         | Message::RecoveryRequest { .. }
         | Message::Nonce { .. }
+        | Message::Lane(LaneMessage::Transactions { .. } | LaneMessage::StripeRequest { .. })
         | Message::Transactions { .. } => Some(message),
         Message::NoncePath(_) if is_loopback => Some(message),
         // A nonce and an empty answer get the result of a survey, which keeps `quorum_margin` current.
@@ -36,6 +37,7 @@ pub fn is_relay_request(message: &VerifiedMessage) -> bool {
     matches!(
         message,
         Message::Transactions { .. }
+            | Message::Lane(LaneMessage::Transactions { .. })
             | Message::Survey {
                 step: SurveyStep::Request { .. }
                     | SurveyStep::Call { scope: Scope::Shard | Scope::Region, .. },
