@@ -7,7 +7,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Hash, Height, Level};
+use tiercert_types::{Hash, Height, Level, NotReadyReason};
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
@@ -16,8 +16,14 @@ use tokio::{
 use crate::{
     error::{ApiError, Result},
     ledger::{Ledger, Lookup},
+    progress::Progress,
     search::Search,
 };
+
+/// A drained validator keeps following the chain, so the clients whose transactions it has accepted get their proofs.
+fn is_drained(progress: &Progress) -> bool {
+    progress.not_ready_reason == Some(NotReadyReason::Drained)
+}
 
 /// What all waiters for one id share.
 #[derive(Default)]
@@ -178,7 +184,11 @@ impl Waits {
             if let Some(height) = height {
                 return Ok((height, self.table.lock().waiters[&id].index));
             }
-            progress.ensure_includable(&id, expires_at_ms)?;
+            if !is_drained(&progress)
+                || expires_at_ms.is_none_or(|expiry| expiry < progress.next_slot_time_ms)
+            {
+                progress.ensure_includable(&id, expires_at_ms)?;
+            }
             decided.await;
         }
     }
@@ -197,7 +207,9 @@ impl Waits {
             if progress.get_height(level) >= height {
                 return Ok(());
             }
-            progress.ensure_ready()?;
+            if !is_drained(&progress) || progress.get_height(Level::Preliminary) < height {
+                progress.ensure_ready()?;
+            }
             changes.changed().await.expect("self owns the sender");
         }
     }

@@ -10,12 +10,15 @@
 
 use std::collections::VecDeque;
 
+use rand::seq::IteratorRandom;
+use tiercert_consensus::VotePermit;
 use tiercert_types::{DrainError, DrainState, Health, Height, NotReadyReason, Statement, View};
 
 use crate::{
     agreement::Permit,
     chain::Chain,
-    overlay::{context::Context, outbox::Outbox},
+    message::{Message, Progress},
+    overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
     shutdown::RoleRelease,
     timeouts::Timeouts,
 };
@@ -80,8 +83,12 @@ pub struct Drain {
     error: Option<DrainError>,
     /// The votes and shares whose certificates do not exist yet, the oldest first.
     withheld: VecDeque<Permit>,
+    /// The last store vote that was sent, in case the trial fails before the next one.
+    store_vote: Option<VotePermit>,
     proven_view: Counter,
     saved_height: Counter,
+    /// The monotonic time of the next request of [`Self::pull_certificates`].
+    pull_at_us: u64,
 }
 
 /// The time between two blocks of a healthy chain. A view takes three hops, which may exceed a short interval.
@@ -103,6 +110,10 @@ fn is_needed(permit: &Permit, chain: &Chain) -> bool {
             Statement::Prepare { view, .. } | Statement::Skip { view } => {
                 view > chain.get_tree().get_highest_view()
             }
+            // The latest one also serves as a claim to be active. None may leave while a block is known to be damaged.
+            Statement::Store { height } => {
+                height >= chain.get_highest_saved() && chain.damage.get_heights().is_empty()
+            }
             statement => !chain.is_certified(&statement),
         },
     }
@@ -123,6 +134,7 @@ impl Drain {
     pub fn resume_voting(&mut self, error: DrainError, outbox: &mut Outbox) {
         if self.phase.take().is_some() {
             tracing::info!("the validator resumes voting: {error}");
+            self.withheld.extend(self.store_vote.take().map(Permit::Vote));
             (self.error, outbox.is_silent) = (Some(error), false);
             outbox.timers.start(0);
         }
@@ -134,7 +146,7 @@ impl Drain {
             self.resume_voting(DrainError::EpochEnded, outbox);
         }
         outbox.is_silent = self.phase.is_some();
-        Self { withheld: VecDeque::new(), proven_view: Counter::default(), ..self }
+        Self { withheld: VecDeque::new(), store_vote: None, proven_view: Counter::default(), ..self }
     }
 
     pub fn get_state(&self) -> Option<DrainState> {
@@ -171,6 +183,11 @@ impl Drain {
             _ => true,
         };
         if !is_withheld {
+            if let Permit::Vote(vote) = permit
+                && let Statement::Store { .. } = vote.get_statement()
+            {
+                self.store_vote = Some(vote);
+            }
             return Some(permit);
         }
         if self.withheld.len() == MAX_WITHHELD_COUNT {
@@ -181,13 +198,15 @@ impl Drain {
     }
 
     /// Returns the next withheld permit, once the validator has resumed.
-    pub fn take_permit(&mut self) -> Option<Permit> {
+    pub fn take_permit(&mut self, chain: &Chain) -> Option<Permit> {
+        self.withheld.retain(|permit| is_needed(permit, chain));
         self.withheld.pop_front_if(|_| self.phase.is_none())
     }
 
     /// Discards the withheld permits, because the voter has found its log to be old.
     pub fn revoke_permits(&mut self) {
         self.withheld.clear();
+        self.store_vote = None;
     }
 
     pub fn poll(&mut self, service: ServiceStatus, chain: &Chain, context: &Context, outbox: &mut Outbox) {
@@ -195,16 +214,40 @@ impl Drain {
         self.proven_view.record_value(chain.get_tree().get_highest_view().0, now_us);
         self.saved_height.record_value(chain.get_highest_saved().0, now_us);
         let Some(phase) = self.phase else { return };
-        self.withheld.retain(|permit| is_needed(permit, chain));
+        if matches!(phase, Phase::Trial { .. } | Phase::Finishing { .. }) {
+            self.pull_certificates(chain, context, outbox);
+        }
         match self.advance_phase(phase, service, chain, context, outbox) {
             Ok(next) => {
                 (self.phase, outbox.is_silent) = (Some(next), !matches!(next, Phase::Releasing { .. }));
                 if std::mem::discriminant(&next) != std::mem::discriminant(&phase) {
                     outbox.timers.start(0);
+                    if let Phase::Drained = next {
+                        tracing::info!("the validator is drained, and may be stopped");
+                    }
                 }
             }
             Err(error) => self.resume_voting(error, outbox),
         }
+    }
+
+    /// Nobody sends certificates to an inactive region. The usual pulls would begin only when the trial has failed.
+    fn pull_certificates(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        if !is_region_inactive(context.config.region, context) || !outbox.timers.poll(self.pull_at_us) {
+            return;
+        }
+        self.pull_at_us = outbox.timers.start(context.timeouts.pull_us);
+        let roles = context.get_current_roles();
+        let aggregators = roles.iter_all_aggregators().filter(|&peer| roles.active.contains(peer));
+        let progress = Progress {
+            view: chain.get_view(),
+            has_proposal: false,
+            missing_proof: None,
+            preliminary_height: chain.get_preliminary_height(),
+            full_height: chain.get_full_height(),
+            saved_height: chain.get_highest_saved(),
+        };
+        outbox.send(aggregators.choose(&mut context.create_rng(0)), Message::Progress(progress));
     }
 
     fn check_progress(

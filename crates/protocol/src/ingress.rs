@@ -153,7 +153,7 @@ impl Ingress<'_> {
                     })
             }
             Message::Activity(votes) => {
-                is_set(&votes.aggregate.signers) && BlockId::from_statement(&votes.statement).is_some()
+                is_set(&votes.aggregate.signers) && votes.statement.get_view().is_none()
             }
             Message::ProbeReply { delays_us, unreached_peers, .. } => {
                 delays_us.len() == topology.region_count

@@ -356,7 +356,7 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     Certificate(C),
     /// Answers a vote for another block of the view, or is one half of a proof of equivocation.
     ProposalSignature(ProposalSignature),
-    /// The commit votes of its region that reached an aggregator in time.
+    /// The commit votes of its region that reached an aggregator in time, or a store vote from an inactive region.
     Activity(Certificate),
     Probe {
         sent_at_us: u64,

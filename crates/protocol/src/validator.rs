@@ -530,13 +530,19 @@ impl Validator {
         if self.surveys.is_starting() {
             return;
         }
+        let is_voter = self.is_voter();
         let Self { chain, context, outbox, overlay, traces, .. } = self;
         self.agreement.poll(&self.proposals, chain, &mut self.log, context, outbox);
         if let Some(block) = self.agreement.get_valid_block(chain) {
             traces.record_block(&block.header, |trace| &mut trace.received_us, context.now);
         }
-        while let Some(permit) = self.drain.take_permit().or_else(|| self.agreement.take_permit()) {
+        while let Some(permit) = self.drain.take_permit(chain).or_else(|| self.agreement.take_permit()) {
             outbox.timers.start(0);
+            if outbox.is_silent
+                && matches!(permit, Permit::Vote(vote) if vote.get_statement().get_view().is_some())
+            {
+                self.freshness.send_vote_nonce(context, outbox);
+            }
             let Some(permit) = self.drain.filter_permit(permit) else { continue };
             match permit {
                 Permit::Proposal(permit) => {
@@ -564,6 +570,9 @@ impl Validator {
                         && self.agreement.get_voter().get_recovery().allows_vote(chain.get_view())
                     {
                         self.surveys.prepare_votes.record_vote(view, chain.get_view(), context);
+                    }
+                    if is_voter {
+                        overlay.claim_activity(permit, &self.signer, chain, context, outbox);
                     }
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);

@@ -164,12 +164,21 @@ impl Freshness {
             if std::mem::take(&mut self.early_us) > 0 && !outbox.timers.poll(due_at_us) {
                 self.request = Some(route);
             }
-            let (nonce, gatherers) = (context.issue_nonce(), self.select_gatherers(route, context));
-            let (members, others): (Vec<_>, Vec<_>) =
-                gatherers.into_iter().partition(|&peer| context.config.is_shard_member(peer));
-            outbox.send(members, Message::Nonce { nonce, hop: Hop::Shard });
-            outbox.send(others, Message::Nonce { nonce, hop: Hop::Region });
+            self.send_nonce(route, context, outbox);
         }
+    }
+
+    /// Sends the nonce that a withheld vote would have carried.
+    pub fn send_vote_nonce(&self, context: &Context, outbox: &mut Outbox) {
+        self.send_nonce(NonceRoute::Hedged, context, outbox);
+    }
+
+    fn send_nonce(&self, route: NonceRoute, context: &Context, outbox: &mut Outbox) {
+        let (nonce, gatherers) = (context.issue_nonce(), self.select_gatherers(route, context));
+        let (members, others): (Vec<_>, Vec<_>) =
+            gatherers.into_iter().partition(|&peer| context.config.is_shard_member(peer));
+        outbox.send(members, Message::Nonce { nonce, hop: Hop::Shard });
+        outbox.send(others, Message::Nonce { nonce, hop: Hop::Region });
     }
 
     /// All members of a large shard select the same ones, so that few validators connect to the proposers.

@@ -3,6 +3,9 @@
 //! A certificate lists only the fastest t voters. So each aggregator adds up the commit votes of its region that
 //! came in time, and sends that aggregate to the next proposers, which verify it.
 //! No aggregator can claim a vote that was not cast.
+//!
+//! A region in which most validators are stopped or drained has no such aggregate. If none of it is active, its roles go
+//! to validators that do not answer. Its voters then send the proposers a vote of their own, as a *claim*.
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
@@ -33,6 +36,12 @@ struct Collection {
 /// An aggregator that is new or cut off hears only some shards, and must not count as a witness against the others.
 fn is_representative(signer_count: usize, region: usize, context: &Context) -> bool {
     2 * signer_count > context.config.topology.regions[region].len()
+}
+
+pub fn is_region_inactive(region: usize, context: &Context) -> bool {
+    // The roles of a region go to its active members first.
+    let roles = context.get_current_roles();
+    !roles.active.contains(roles.regions[region].aggregators[0])
 }
 
 /// Returns the largest of `parts` of each shard.
@@ -72,14 +81,16 @@ pub struct Activity {
     closed_height: Height,
     /// The verified aggregates of each aggregator with their views of arrival, the latest first.
     received: BTreeMap<ValidatorIndex, VecDeque<(View, Certificate)>>,
+    /// The verified claims, with their views of arrival.
+    claims: BTreeMap<ValidatorIndex, (View, Certificate)>,
     /// The validators that have announced their exit, with the view of the latest announcement.
     shutdowns: BTreeMap<ValidatorIndex, View>,
 }
 
 impl Activity {
     pub fn new(verifier: Verifier) -> Self {
-        let (collections, closed_height, received, shutdowns) = Default::default();
-        Self { verifier, collections, closed_height, received, shutdowns }
+        let (collections, closed_height, received, claims, shutdowns) = Default::default();
+        Self { verifier, collections, closed_height, received, claims, shutdowns }
     }
 
     /// The votes of the region are due one timeout after this validator's own, which no peer can hasten.
@@ -171,12 +182,35 @@ impl Activity {
         received.push_front((chain.get_view(), votes));
     }
 
+    /// Takes the `vote` of `sender`, whose region is inactive. The first few claims suffice for its roles.
+    pub fn handle_claim(
+        &mut self,
+        sender: ValidatorIndex,
+        vote: Certificate,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let topology = &context.config.topology;
+        let claimants =
+            self.claims.keys().filter(|&&other| topology.get_region(other) == topology.get_region(sender));
+        if claimants.count() >= topology.redundancy || self.claims.contains_key(&sender) {
+            return;
+        }
+        if !self.verifier.verify_votes(&vote) {
+            return outbox.blame_relay(sender);
+        }
+        self.shutdowns.remove(&sender);
+        self.claims.insert(sender, (chain.get_view(), vote));
+    }
+
     pub fn record_shutdown(&mut self, sender: ValidatorIndex, view: View) {
         self.shutdowns.insert(sender, view);
     }
 
     pub fn prune(&mut self, view: View) {
         self.shutdowns.retain(|_, arrival_view| *arrival_view + MEMORY_VIEWS >= view);
+        self.claims.retain(|_, (arrival_view, _)| *arrival_view + MEMORY_VIEWS >= view);
         self.received.retain(|_, received| {
             received.retain(|(arrival_view, _)| *arrival_view + MEMORY_VIEWS >= view);
             !received.is_empty()
@@ -185,7 +219,7 @@ impl Activity {
 
     /// Iterates over the verified aggregates.
     pub fn iter_votes(&self) -> impl Iterator<Item = &Certificate> {
-        self.received.values().flatten().map(|(_, votes)| votes)
+        self.received.values().flatten().chain(self.claims.values()).map(|(_, votes)| votes)
     }
 
     /// Returns the validators that at least half of their region's reporting aggregators found prompt. Without any
@@ -211,7 +245,7 @@ impl Activity {
                 match others.count() {
                     // The only validator of a region has no other witness, and a certificate may never need it.
                     0 if topology.regions[shard.region].len() == 1 && !witnesses.is_empty() => true,
-                    0 => listed.contains(member),
+                    0 => listed.contains(member) || self.claims.contains_key(&member),
                     count => 2 * agreeing.count() >= count,
                 }
             })

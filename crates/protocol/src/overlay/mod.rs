@@ -7,7 +7,7 @@
 //! No role is trusted or holds durable state. A validator acts in whatever role a message addresses, so
 //! disagreement about roles costs only time.
 
-mod activity;
+pub mod activity;
 mod aggregation;
 pub mod backoff;
 mod combiner;
@@ -42,7 +42,7 @@ use tiercert_types::{
 };
 
 use self::{
-    activity::Activity,
+    activity::{Activity, is_region_inactive},
     aggregation::Aggregation,
     confirmation::Confirmations,
     connections::Connections,
@@ -53,6 +53,7 @@ use self::{
     own_votes::OwnVotes,
     results::Results,
     round_trip::ShortestRoundTrip,
+    tally::build_single_aggregate,
 };
 use crate::{
     chain::Chain,
@@ -151,9 +152,35 @@ impl Overlay {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        if context.get_roles(chain.get_statement_view(&votes.statement)).get_aggregator_rank(sender).is_some()
+        if let Statement::Store { .. } = votes.statement {
+            if votes.aggregate.signers.contains(sender)
+                && is_region_inactive(self.config.topology.get_region(sender), context)
+            {
+                self.activity.handle_claim(sender, votes, chain, context, outbox);
+            }
+        } else if context
+            .get_roles(chain.get_statement_view(&votes.statement))
+            .get_aggregator_rank(sender)
+            .is_some()
         {
             self.activity.handle_votes(sender, votes, chain, context, outbox);
+        }
+    }
+
+    /// Sends the store vote of `permit` to the next proposers, if this validator's region has no active member.
+    pub fn claim_activity(
+        &self,
+        permit: VotePermit,
+        signer: &Signer,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let statement = permit.get_statement();
+        if matches!(statement, Statement::Store { .. }) && is_region_inactive(self.config.region, context) {
+            let aggregate = build_single_aggregate(&self.config, self.config.index, signer.sign_vote(permit));
+            let proposers = self.list_proposers(chain).into_iter().take(INFORMED_PROPOSER_COUNT);
+            outbox.send(proposers, Message::Activity(Certificate { statement, aggregate }));
         }
     }
 

@@ -24,7 +24,7 @@ pub fn build_metadata(
     let (mut evidence, mut proven) = (Vec::new(), parent.metadata.get_active());
     // A proposal does not pass the commit gate, so it carries no commit votes that could complete a first certificate.
     let is_final = |votes: &Certificate| {
-        BlockId::from_statement(&votes.statement).is_some_and(|id| id.height <= tree.get_final_height())
+        BlockId::from_statement(&votes.statement).is_none_or(|id| id.height <= tree.get_final_height())
     };
     for _ in 1..MAX_EVIDENCE_COUNT {
         let count_additions = |votes: &Certificate| {

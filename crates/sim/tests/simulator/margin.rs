@@ -1,18 +1,12 @@
 //! `quorum_margin` and `down_validators` follow who can cast a prepare vote.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    rc::Rc,
-};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use rand::{RngExt, SeedableRng, seq::SliceRandom};
-use rand_chacha::ChaCha8Rng;
 use tiercert_protocol::{Fact, Message, SurveyStep};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, NotReadyReason, development::Faults, get_fault_bound};
 
-use crate::support::*;
+use crate::{link_faults::*, support::*};
 
 /// The documented detection delay, which includes the first survey.
 fn get_detection_us(simulation: &Simulation) -> u64 {
@@ -254,11 +248,7 @@ fn require_progress_within_margin(
     links: &[(ProcessId, ProcessId)],
     candidates: &[ProcessId],
 ) -> Result<i64, Violation> {
-    let mut simulation = start_cluster(config)?;
-    for &(first, second) in links {
-        drop_traffic(&mut simulation, &[first], &[second], &Traffic::ALL);
-        drop_traffic(&mut simulation, &[second], &[first], &Traffic::ALL);
-    }
+    let mut simulation = start_cluster_with_cut_links(config, links)?;
     simulation.run_for(get_detection_us(&simulation) * 5 / 3)?;
     let get_margin = |process| simulation.get_validator(process).unwrap().get_health().quorum_margin;
     let margin = (0..simulation.processes.len()).map(get_margin).fold(0, i64::max);
@@ -288,24 +278,7 @@ fn margin_allows_no_failure_of_the_last_validator_that_reaches_a_quorum() -> Tes
 fn finality_survives_the_margin_with_random_cut_links() {
     let mut positive_count = 0;
     for seed in 0..42 {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let validator_count = [4, 5, 7, 7, 10, 13, 16][seed as usize % 7];
-        let regions = (0..validator_count)
-            .map(|index| if index < 3 { index } else { rng.random_range(0..3) })
-            .collect();
-        let mut candidates = Vec::from_iter(0..validator_count);
-        candidates.shuffle(&mut rng);
-        let (probability, members) = (
-            rng.random_range(0.1..0.6),
-            &candidates[rng.random_range(0..=get_fault_bound(validator_count))..],
-        );
-        let pairs = members.iter().flat_map(|&first| members.iter().map(move |&second| (first, second)));
-        let links =
-            Vec::from_iter(pairs.filter(|(first, second)| first < second && rng.random_bool(probability)));
-        candidates.sort_by_key(|&process| {
-            links.iter().filter(|link| link.0 == process || link.1 == process).count()
-        });
-        let config = Config { seed, regions, ..Config::new(validator_count) };
+        let LinkCase { config, links, candidates } = create_random_case(seed);
         let margin = require_progress_within_margin(config, &links, &candidates)
             .unwrap_or_else(|violation| panic!("seed {seed}, links {links:?}: {violation}"));
         positive_count += usize::from(margin > 0);
@@ -334,17 +307,8 @@ fn ready_validator_without_a_prepare_proof_has_no_negative_margin() -> TestResul
 #[test]
 fn finality_survives_the_margin_with_cut_links_in_a_large_set() {
     for (validator_count, max_distance) in [(17, 3), (19, 3), (22, 3), (22, 4)] {
-        let threshold = validator_count - get_fault_bound(validator_count);
-        let pairs =
-            (0..threshold).flat_map(|first| (first + 1..threshold).map(move |second| (first, second)));
-        let links = Vec::from_iter(
-            pairs.filter(|(first, second)| (second - first).min(threshold + first - second) > max_distance),
-        );
-        let config = Config {
-            regions: (0..validator_count).map(|index| index % 3).collect(),
-            ..Config::new(validator_count)
-        };
-        require_progress_within_margin(config, &links, &Vec::from_iter((0..validator_count).rev())).unwrap();
+        let LinkCase { config, links, candidates } = create_ring_case(validator_count, max_distance);
+        require_progress_within_margin(config, &links, &candidates).unwrap();
     }
 }
 
@@ -404,15 +368,9 @@ fn compute_safe_margin(up: &[ProcessId], links: &[(ProcessId, ProcessId)], thres
 
 /// Cuts each link with `probability`, and compares each margin with the links for 20 s from `delay_us` on.
 fn assert_safe_margin(config: Config, probability: f64, delay_us: u64) -> TestResult {
-    let (validator_count, mut rng) = (config.regions.len(), ChaCha8Rng::seed_from_u64(config.seed));
+    let validator_count = config.regions.len();
     let mut simulation = start_cluster(config)?;
-    let pairs = (0..validator_count).flat_map(|second| (0..second).map(move |first| (first, second)));
-    let links = Vec::from_iter(pairs.filter(|_| rng.random_bool(probability)));
-    for group in links.chunk_by(|first, second| first.1 == second.1) {
-        let peers = Vec::from_iter(group.iter().map(|link| link.0));
-        drop_traffic(&mut simulation, &peers, &[group[0].1], &Traffic::ALL);
-        drop_traffic(&mut simulation, &[group[0].1], &peers, &Traffic::ALL);
-    }
+    let links = cut_random_links(&mut simulation, probability);
     simulation.run_for(delay_us)?;
     let mut safe_margins = BTreeMap::new();
     for _ in 0..40 {
@@ -517,17 +475,6 @@ fn margin_of_a_large_set_is_0_if_only_a_minority_reaches_a_quorum() -> TestResul
     Ok(())
 }
 
-/// Of 22 validators, each of 0 to 14 loses its links to 8 others among them. After a sweep the margin is 0.
-fn start_cluster_with_ring(byzantine: &[ProcessId]) -> Result<Simulation, Violation> {
-    let regions = (0..22).map(|index| index % 3).collect();
-    let mut simulation = start_cluster(Config { regions, ..build_config(22, byzantine) })?;
-    for first in 0..15 {
-        let peers = Vec::from_iter((4..12).map(|step| (first + step) % 15));
-        drop_traffic(&mut simulation, &[first], &peers, &Traffic::ALL);
-    }
-    Ok(simulation)
-}
-
 fn get_highest_margin(simulation: &Simulation) -> i64 {
     let correct = (0..simulation.processes.len()).filter(|&process| simulation.is_correct(process));
     let validators = correct.filter_map(|process| simulation.get_validator(process));
@@ -566,39 +513,15 @@ fn restart_does_not_raise_the_margin_of_a_large_set_above_what_the_links_allow()
     }
 }
 
-/// Returns a copy of `message` without its groups of [`Fact::Unreached`], or `None` if it has none.
-fn remove_unreached_groups(message: &Message) -> Option<Message> {
-    let Message::Survey { step, certificates } = message else { return None };
-    let mut step = step.clone();
-    let (SurveyStep::Answers { groups, .. } | SurveyStep::Result { groups, .. }) = &mut step else {
-        return None;
-    };
-    let removed_count = groups.extract_if(.., |group| matches!(group.fact, Fact::Unreached { .. })).count();
-    (removed_count > 0).then(|| Message::Survey { step, certificates: certificates.clone() })
-}
-
 #[test]
 fn gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin() {
     let byzantine = Vec::from_iter(15..22);
     let mut simulation = start_cluster_with_ring(&byzantine).unwrap();
     wait_for_ring_sweep(&mut simulation).unwrap();
-    let (replacements, is_replaced) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
-    let (replacement_sink, flag_sink) = (replacements.clone(), is_replaced.clone());
-    simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
-        let replacement = remove_unreached_groups(message).filter(|_| byzantine.contains(&sender));
-        flag_sink.set(replacement.is_some());
-        replacement_sink
-            .borrow_mut()
-            .extend(replacement.map(|message| (sender, recipients.to_vec(), message)));
-    }));
-    simulation.network.filter = Some(Box::new(move |_| !is_replaced.get()));
+    let send_replacements = replace_messages(&mut simulation, byzantine, remove_unreached_groups);
     for _ in 0..12_000 {
         simulation.run_for(10 * MILLISECOND).unwrap();
-        for (sender, recipients, message) in replacements.take() {
-            for recipient in recipients {
-                simulation.inject_message(to_index(sender), recipient.as_usize(), message.clone());
-            }
-        }
+        send_replacements(&mut simulation);
         assert_safe_ring_margin(&simulation);
     }
 }
@@ -607,26 +530,34 @@ fn gatherers_that_omit_reports_of_cut_links_do_not_raise_the_margin() {
 fn require_readiness_within_margin(validator_count: usize, delay_ms: u64, seed: u64) -> TestResult {
     let mut simulation = start_cluster(Config { seed, ..Config::new(validator_count) })?;
     simulation.set_faults(1, Faults { delay_ms, ..Faults::default() });
-    require_readiness_after_allowed_crashes(simulation, validator_count)
+    assert_eq!(measure_refusals_within_margin_ms(simulation)?, 0, "{REFUSAL_MESSAGE}");
+    Ok(())
 }
 
-fn require_readiness_after_allowed_crashes(mut simulation: Simulation, validator_count: usize) -> TestResult {
+const REFUSAL_MESSAGE: &str = "validator 0 is not ready after failures within the margin";
+
+/// Crashes f validators if the margin ever allows that, and returns for how long validator 0 then refuses in 120 s.
+fn measure_refusals_within_margin_ms(mut simulation: Simulation) -> Result<u64, Violation> {
+    let validator_count = simulation.processes.len();
     simulation.run_for(90 * SECOND)?;
     let (fault_bound, end_us) = (get_fault_bound(validator_count), simulation.get_time_us() + 120 * SECOND);
     while simulation.get_validator(0).unwrap().get_health().quorum_margin < fault_bound as i64 {
         if simulation.get_time_us() >= end_us {
-            return Ok(());
+            return Ok(0);
         }
         simulation.run_for(100 * MILLISECOND)?;
     }
     (validator_count - fault_bound..validator_count).for_each(|process| simulation.crash(process));
     simulation.run_for(10 * SECOND)?;
+    let (mut refusal_ms, first_count) = (0, simulation.get_chain().len());
     for _ in 0..6000 {
         simulation.run_for(20 * MILLISECOND)?;
-        let reason = simulation.get_validator(0).unwrap().get_health().not_ready_reason;
-        assert_eq!(reason, None, "validator 0 is not ready after failures within the margin");
+        refusal_ms +=
+            20 * u64::from(simulation.get_validator(0).unwrap().get_health().not_ready_reason.is_some());
     }
-    Ok(())
+    let block_count = (simulation.get_chain().len() - first_count) as u64;
+    assert_no_regression("block_period_ms", 120_000 / block_count.max(1), 2500);
+    Ok(refusal_ms)
 }
 
 #[test]
@@ -642,38 +573,28 @@ fn margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator() {
 #[test]
 #[should_panic(expected = "validator 0 is not ready after failures within the margin")]
 fn margin_allows_no_failures_that_end_service_if_all_delays_exceed_the_maximum() {
+    let mut refusal_ms = 0;
     for seed in 0..4 {
         let mut simulation = start_cluster(Config { seed, ..Config::new(22) }).unwrap();
         (0..22).for_each(|process| {
             simulation.set_faults(process, Faults { delay_ms: 280, ..Faults::default() })
         });
-        require_readiness_after_allowed_crashes(simulation, 22).unwrap();
+        refusal_ms += measure_refusals_within_margin_ms(simulation).unwrap();
     }
-}
-
-/// Validators 0 and 1 of 22 form a region whose one-way delay to the others rises from 150 ms to `delay_ms`.
-fn start_cluster_with_slow_region(seed: u64, delay_ms: u64) -> Result<Simulation, Violation> {
-    let regions = (0..22).map(|index| if index < 2 { 2 } else { index % 2 }).collect();
-    let delays_ms = vec![vec![0, 150, 150], vec![150, 0, 150], vec![150, 150, 0]];
-    let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
-    let mut simulation = start_cluster(config)?;
-    for slow_process in 0..2 {
-        for other_process in 2..22 {
-            simulation.network.set_delay_us(slow_process, other_process, delay_ms * MILLISECOND);
-            simulation.network.set_delay_us(other_process, slow_process, delay_ms * MILLISECOND);
-        }
-    }
-    Ok(simulation)
+    assert_eq!(refusal_ms, 0, "{REFUSAL_MESSAGE}");
 }
 
 /// A known issue: `journal/bug-margin-counts-slow-region.md`.
 #[test]
 #[should_panic(expected = "validator 0 is not ready after failures within the margin")]
 fn margin_allows_no_quorum_that_needs_a_slow_region_of_two() {
+    let mut refusal_ms = 0;
     for seed in 0..4 {
         let simulation = start_cluster_with_slow_region(seed, 535).unwrap();
-        require_readiness_after_allowed_crashes(simulation, 22).unwrap();
+        refusal_ms += measure_refusals_within_margin_ms(simulation).unwrap();
     }
+    assert_no_regression("refusal_ms", refusal_ms, 30_000);
+    assert_eq!(refusal_ms, 0, "{REFUSAL_MESSAGE}");
 }
 
 /// Each sync of validator 3 that begins in the first 500 ms of every `period_ms` takes 1.5 s, and the others 4 ms.
@@ -716,9 +637,7 @@ fn validator_with_irregular_syncs_is_down_in_every_seed() {
 #[test]
 fn finality_keeps_its_rate_within_the_margin_if_a_bare_majority_reaches_a_quorum() {
     for seed in 0..8 {
-        let (regions, delays_ms) = (Vec::from_iter((0..22).map(|process| process % 3)), vec![vec![0; 3]; 3]);
-        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
-        let mut simulation = start_cluster(config).unwrap();
+        let mut simulation = start_cluster_with_equal_delays(seed, 0).unwrap();
         let group = Vec::from_iter(0..7);
         drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
         simulation.run_for(55 * SECOND).unwrap();

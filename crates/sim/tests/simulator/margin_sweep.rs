@@ -1,26 +1,13 @@
 //! `quorum_margin` in sets whose validators take many survey periods to probe all of their peers.
 
-use std::{
-    cell::{Cell, RefCell},
-    ops::Range,
-    rc::Rc,
-};
+use std::ops::Range;
 
-use tiercert_protocol::{Fact, Message, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
 
-use crate::support::*;
+use crate::{link_faults::*, support::*};
 
 fn get_period_us(simulation: &Simulation) -> u64 {
     (3300 + 5 * simulation.processes.len() as u64) * MILLISECOND
-}
-
-/// Cuts the links between processes that are equal modulo `group_count`.
-fn cut_links_within_groups(simulation: &mut Simulation, group_count: usize) {
-    for first in 0..group_count {
-        let group = Vec::from_iter((first..simulation.processes.len()).step_by(group_count));
-        drop_traffic(simulation, &group, &group, &Traffic::ALL);
-    }
 }
 
 /// Runs for `period_count` survey periods, and returns the lowest and the highest margin of any running process.
@@ -65,16 +52,6 @@ fn margin_is_exact_three_periods_after_a_start_with_crashed_peers() -> TestResul
     Ok(())
 }
 
-/// Of 22 validators, the first seven have no links among each other, which leaves a margin of at most 1.
-fn start_cluster_with_cut_group(byzantine: &[usize]) -> Result<Simulation, Violation> {
-    let regions = (0..22).map(|index| index % 3).collect();
-    let mut simulation = start_cluster(Config { regions, ..build_config(22, byzantine) })?;
-    let group = Vec::from_iter(0..7);
-    drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
-    simulation.run_for(40 * SECOND)?;
-    Ok(simulation)
-}
-
 /// While they catch up, each takes the others for crashed.
 #[test]
 fn return_of_a_group_without_links_does_not_raise_the_margin() -> TestResult {
@@ -93,17 +70,6 @@ fn return_of_a_group_without_links_does_not_raise_the_margin() -> TestResult {
 #[test]
 fn gatherers_that_omit_voters_with_cut_links_do_not_raise_the_margin() -> TestResult {
     assert_margin_with_omitted_voters(start_cluster_with_cut_group(&Vec::from_iter(15..22))?, 15..22, 1)
-}
-
-/// Of 22 validators, region 0 has the seven in `byzantine`, and seven without links among each other. The margin is at most 2,
-/// which it reaches if five of that group count as down, since a single failed link lowers nothing.
-fn start_cluster_with_cut_group_in_one_region(byzantine: Range<usize>) -> Result<Simulation, Violation> {
-    let regions = (0..22).map(|index| if index < 14 { 0 } else { 1 + index % 2 }).collect();
-    let group = Vec::from_iter((0..14).filter(|process| !byzantine.contains(process)));
-    let mut simulation = start_cluster(Config { regions, ..build_config(22, &Vec::from_iter(byzantine)) })?;
-    drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
-    simulation.run_for(40 * SECOND)?;
-    Ok(simulation)
 }
 
 #[test]
@@ -131,52 +97,26 @@ fn assert_margin_with_omitted_voters(
     max_margin: i64,
 ) -> TestResult {
     let correct_processes = Vec::from_iter((0..22).filter(|process| !byzantine.contains(process)));
-    let (replacements, is_replaced) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
-    let (replacement_sink, flag_sink) = (replacements.clone(), is_replaced.clone());
-    simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
-        flag_sink.set(false);
-        if byzantine.contains(&sender)
-            && let Message::Survey { step: SurveyStep::Result { path, groups }, certificates } = message
-        {
-            let groups = groups.iter().filter(|group| group.fact != Fact::PartiallyConnectedVoter);
-            let step = SurveyStep::Result { path: path.clone(), groups: groups.cloned().collect() };
-            let replacement = Message::Survey { step, certificates: certificates.clone() };
-            replacement_sink.borrow_mut().push((sender, recipients.to_vec(), replacement));
-            flag_sink.set(true);
-        }
-    }));
-    simulation.network.filter = Some(Box::new(move |_| !is_replaced.get()));
+    let send_replacements =
+        replace_messages(&mut simulation, byzantine.collect(), remove_partially_connected_voters);
+    let mut excess_ms = 0;
     for _ in 0..12_000 {
         simulation.run_for(10 * MILLISECOND)?;
-        for (sender, recipients, message) in replacements.take() {
-            for recipient in recipients {
-                simulation.inject_message(to_index(sender), recipient.as_usize(), message.clone());
-            }
-        }
-        for &process in &correct_processes {
-            let health = simulation.get_validator(process).unwrap().get_health();
-            assert!(
-                health.quorum_margin <= max_margin,
-                "quorum_margin exceeds {max_margin} on process {process}: {health:?}"
-            );
-        }
+        send_replacements(&mut simulation);
+        let get_margin = |&process| simulation.get_validator(process).unwrap().get_health().quorum_margin;
+        excess_ms +=
+            10 * u64::from(correct_processes.iter().map(get_margin).any(|margin| margin > max_margin));
     }
+    assert_no_regression("excess_ms", excess_ms, 20_000);
+    assert_eq!(excess_ms, 0, "quorum_margin exceeds {max_margin}");
     Ok(())
 }
 
 /// A single failed link does not lower the margin, so f validators may crash. Each link here joins two role holders of a shard.
 #[test]
 fn exactly_t_validators_keep_their_rate_with_one_cut_link() -> TestResult {
-    let cases = [
-        ([8, 2], [7, 11, 12, 13, 14]),
-        ([10, 1], [4, 7, 8, 12, 13]),
-        ([10, 4], [0, 3, 6, 11, 14]),
-        ([14, 2], [4, 8, 11, 13, 15]),
-        ([14, 8], [1, 3, 4, 9, 13]),
-        ([15, 12], [4, 6, 8, 11, 16]),
-    ];
     let mut block_counts = Vec::new();
-    for (link, crashed) in cases {
+    for (link, crashed) in ROLE_LINK_CASES {
         let regions = (0..17).map(|index| index % 3).collect();
         let mut simulation = start_cluster(Config { regions, models_connections: true, ..Config::new(17) })?;
         drop_traffic(&mut simulation, &link, &link, &Traffic::ALL);
@@ -200,27 +140,19 @@ fn margin_covers_cut_links_within_a_small_group_after_five_periods() {
     drop_traffic(&mut simulation, &group, &group, &Traffic::ALL);
     simulation.run_for(5 * get_period_us(&simulation)).unwrap();
     let (_, max_margin) = measure_margins(&mut simulation, 1).unwrap();
+    let delay_us = simulation.wait_until("a safe margin", 600 * SECOND, |simulation| {
+        (0..160)
+            .all(|process| simulation.get_validator(process).unwrap().get_health().quorum_margin <= 53 - 9)
+    });
+    assert_no_regression("delay_s", delay_us.unwrap() / SECOND, 150);
     assert!(max_margin <= 53 - 9, "the margin misses failed links: {max_margin}");
-}
-
-/// Sets the one-way delay between regions 0 and 1, where the region of a process is its index modulo 3.
-fn set_path_delay(simulation: &mut Simulation, delay_ms: u64) {
-    for first in (0..simulation.processes.len()).step_by(3) {
-        for second in (1..simulation.processes.len()).step_by(3) {
-            simulation.network.set_delay_us(first, second, delay_ms * MILLISECOND);
-            simulation.network.set_delay_us(second, first, delay_ms * MILLISECOND);
-        }
-    }
 }
 
 /// The regions have 8, 7 and 7 validators, and t is 15. After one crash in region 2, each quorum needs the slow path.
 #[test]
 fn margin_covers_a_slow_path_between_two_regions() {
     for (seed, delay_ms) in [(0, 800), (1, 800), (2, 1200), (3, 2000)] {
-        let regions = (0..22).map(|index| index % 3).collect();
-        let delays_ms = vec![vec![0, 75, 75], vec![75, 0, 75], vec![75, 75, 0]];
-        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
-        let mut simulation = start_cluster(config).unwrap();
+        let mut simulation = start_cluster_with_equal_delays(seed, 75).unwrap();
         set_path_delay(&mut simulation, delay_ms);
         simulation.run_for(40 * SECOND).unwrap();
         let (_, max_margin) = measure_margins(&mut simulation, 15).unwrap();
@@ -235,11 +167,9 @@ fn margin_covers_a_slow_path_between_two_regions() {
 #[test]
 #[should_panic(expected = "validator 0 is not ready after failures within the margin")]
 fn margin_covers_an_intermittently_slow_path_between_two_regions() {
+    let (mut unready_count, mut max_recovery_us) = (0, 0);
     for seed in 0..4 {
-        let regions = (0..22).map(|index| index % 3).collect();
-        let delays_ms = vec![vec![0, 75, 75], vec![75, 0, 75], vec![75, 75, 0]];
-        let config = Config { seed, regions, delays_ms, models_connections: true, ..Config::new(22) };
-        let mut simulation = start_cluster(config).unwrap();
+        let mut simulation = start_cluster_with_equal_delays(seed, 75).unwrap();
         for cycle_index in 0..10 {
             set_path_delay(&mut simulation, 1200);
             simulation.run_for(10 * SECOND).unwrap();
@@ -249,11 +179,13 @@ fn margin_covers_an_intermittently_slow_path_between_two_regions() {
                 let margin = health.quorum_margin.max(0) as usize;
                 (2..22).step_by(3).take(margin).for_each(|process| simulation.crash(process));
             } else if cycle_index > 4 {
-                let reason = health.not_ready_reason;
-                assert_eq!(reason, None, "validator 0 is not ready after failures within the margin");
+                unready_count += usize::from(health.not_ready_reason.is_some());
             }
             set_path_delay(&mut simulation, 75);
             simulation.run_for(2500 * MILLISECOND).unwrap();
         }
+        max_recovery_us = max_recovery_us.max(wait_until_ready(&mut simulation, &[0], 60 * SECOND).unwrap());
     }
+    assert_no_regression("max_recovery_ms", max_recovery_us / MILLISECOND, 1000);
+    assert_eq!(unready_count, 0, "validator 0 is not ready after failures within the margin");
 }

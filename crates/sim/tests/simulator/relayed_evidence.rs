@@ -171,6 +171,9 @@ fn check_restart_with_one_link(validator_count: usize) {
             is_voting(simulation) || simulation.get_time_us() >= end_us
         })?;
         trial.record_figure("until the starter votes (s)", halt_us / SECOND, 30);
+        simulation.network.drop_rules.clear();
+        let recovery_us = simulation.wait_until("the starter votes", 600 * SECOND, is_voting)?;
+        assert_no_regression("recovery_s", recovery_us / SECOND, 10);
         Ok(())
     });
 }

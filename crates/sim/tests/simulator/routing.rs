@@ -11,7 +11,7 @@ use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 const LINE: [usize; 5] = [0, 1, 2, 3, 4];
 
 /// Stops the processes from `length` on, and leaves only the links between consecutive ones.
-fn start_line(validator_count: usize, length: usize) -> Result<Simulation, Violation> {
+pub fn start_line(validator_count: usize, length: usize) -> Result<Simulation, Violation> {
     let regions = Vec::from_iter((0..validator_count).map(|process| process % 3));
     let mut simulation = start_cluster(Config { regions, ..Config::new(validator_count) })?;
     (length..validator_count).for_each(|process| simulation.crash(process));
@@ -172,6 +172,8 @@ fn line_keeps_its_rate_beside_a_faulty_validator_that_attracts_the_routes() {
     }
     let block_count = simulation.get_chain().len() - first_count;
     let expected_count = first_count - initial_count;
+    let recovery_us = simulation.wait_for_new_block(&[0, 6], Level::Saved, 600 * SECOND).unwrap();
+    assert_no_regression("recovery_s", recovery_us / SECOND, 40);
     assert!(2 * block_count >= expected_count, "{block_count} instead of {expected_count} blocks in 60 s");
 }
 
@@ -196,6 +198,9 @@ fn check_finality_with_one_link(validator_count: usize) {
     drop_traffic(&mut simulation, &unreached, &[0], &Traffic::ALL);
     simulation.run_for(20 * SECOND).unwrap();
     let gap_ms = simulation.measure_max_gap_us(120 * SECOND).unwrap() / MILLISECOND;
+    simulation.network.drop_rules.clear();
+    let recovery_us = simulation.wait_for_new_block(&[0], Level::Saved, 600 * SECOND).unwrap();
+    assert_no_regression("recovery_s", recovery_us / SECOND, 15);
     assert!(gap_ms <= 10_000, "finality stalls for {gap_ms} ms");
 }
 
@@ -292,11 +297,13 @@ fn check_readiness_of_star(validator_count: usize) -> Result<Simulation, Violati
         drop_traffic(&mut simulation, &[sender], &recipients, &Traffic::ALL);
     }
     simulation.run_for(40 * SECOND)?;
-    let mut ready_count = 0;
+    let (mut ready_count, first_count) = (0, simulation.get_chain().len());
     for process in (0..threshold).cycle().take(100) {
         simulation.run_for(300 * MILLISECOND)?;
         ready_count += usize::from(simulation.get_state(process) == Some(State::Ready));
     }
+    let block_count = (simulation.get_chain().len() - first_count) as u64;
+    assert_no_regression("block_period_ms", 30_000 / block_count.max(1), 7500);
     assert!(ready_count >= 95, "{ready_count} of 100 samples are ready");
     Ok(simulation)
 }

@@ -155,7 +155,9 @@ fn assert_simulation_ready_with_serial_syncs(mut simulation: Simulation, sync_ms
         simulation.run_for(10 * MILLISECOND).unwrap();
         (0..validator_count).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
     };
-    assert_eq!((0..6000).map(count_unready).sum::<usize>(), 0, "samples are not ready");
+    let unready_count: usize = (0..6000).map(count_unready).sum();
+    assert_no_regression("unready_count", unready_count as u64, 4200);
+    assert_eq!(unready_count, 0, "samples are not ready");
 }
 
 #[test]
@@ -202,7 +204,9 @@ fn assert_ready_after_a_pause(sync_ms: u64) {
             simulation.run_for(10 * MILLISECOND).unwrap();
             (0..6).filter(|&process| simulation.get_state(process) != Some(State::Ready)).count()
         };
-        assert_eq!((0..1200).map(count_unready).sum::<usize>(), 0, "samples are not ready {phase} the pause");
+        let unready_count: usize = (0..1200).map(count_unready).sum();
+        assert_no_regression("unready_count", unready_count as u64, 2400);
+        assert_eq!(unready_count, 0, "samples are not ready {phase} the pause");
         simulation.pause(6);
     }
 }

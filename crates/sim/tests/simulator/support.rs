@@ -172,3 +172,13 @@ pub fn measure_past_rounds(
 
     Ok(rounds)
 }
+
+/// Fails a `should_panic` test whose known issue has become worse, because no such test expects this message.
+#[track_caller]
+pub fn assert_no_regression(name: &str, value: u64, max_value: u64) {
+    println!("{name}: {value}");
+    assert!(
+        value <= max_value,
+        "a known issue has become worse: {name} is {value}, and was at most {max_value}"
+    );
+}
