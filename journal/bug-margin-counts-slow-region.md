@@ -24,3 +24,5 @@ The table has three simulated seeds for each delay, as seen by a validator outsi
 At 535 ms, a validator inside the slow region was not ready for 0, 98 and 100% of the time.
 
 **Test.** `margin_allows_no_quorum_that_needs_a_slow_region_of_two` in `crates/sim/tests/simulator/margin.rs` is expected to fail.
+
+**Later.** One rule for all three cases of delay was tried and not kept. Operators now [drain](drain.md) a validator before they stop it.

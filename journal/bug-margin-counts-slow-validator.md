@@ -41,3 +41,5 @@ No fix was tried. The expected failure is `margin_allows_no_failures_that_end_se
 **Test.** `margin_of_a_large_set_allows_no_quorum_that_needs_a_slow_validator`.
 
 **Cost.** Two more probes in a survey period in which no probed peer is near or connected.
+
+**Later.** One rule for all three cases of delay was tried and not kept. Operators now [drain](drain.md) a validator before they stop it.

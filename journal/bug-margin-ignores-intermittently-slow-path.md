@@ -8,3 +8,5 @@ On real processes, an earlier build reported 7, and 132 of 196 submissions got 5
 **Likely cause,** from reading the code. One timely reply clears a peer's [late replies](bug-margin-ignores-slow-path.md), so each fast phase erases the evidence. No fix was tried.
 
 **Test.** `margin_covers_an_intermittently_slow_path_between_two_regions` in `crates/sim/tests/simulator/margin_sweep.rs` is expected to fail.
+
+**Later.** One rule for all three cases of delay was tried and not kept. Operators now [drain](drain.md) a validator before they stop it.
