@@ -20,3 +20,16 @@ The check every 10 s had a burst too: appends bypass the page cache, so each new
 | The watchdog, the idle sync, UDP keepalives | None: they read nothing from the disk, and verify no signature |
 
 **Tests.** `uncached_check_of_the_active_segment_is_spread_over_two_minutes` and `validators_that_start_together_begin_their_second_pass_in_different_steps` fail without the change.
+
+**Measured.** `zaredo.toml` with 1,000 validators on one machine of 32 cores, alternately, at share width 5 and at most 0.3% steal time.
+The later commit also has the commit gate and the supervisor, so this does not isolate the pacing.
+
+| | dab586e | fb9754b |
+|---|---|---|
+| Full p99, ms | 1,314, 3,877, 3,928 | 1,314, 1,113, 1,260 |
+| Full p50, ms | 462, 462, 474 | 479, 486, 461 |
+| Missed slots | 0, 6, 12 | 1, 1, 1 |
+| Refused transactions | 0, 5,352, 4,537 | 0, 0, 0 |
+| CPU for each validator and block, ms | 11.1, 10.9, 10.6 | 11.3, 11.3, 10.8 |
+
+Every run still has a round of 1.5 to 1.6 s. Its cause is not known.
