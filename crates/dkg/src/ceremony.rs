@@ -51,7 +51,6 @@ pub struct Ceremony {
     block_interval_ms: u64,
     create_spool: Box<SpoolFactory>,
     checkpoint: Checkpoint,
-    next_height: Height,
     pub(crate) state: ChunkFilter,
     /// Present together with `state.progress`.
     session: Option<Session>,
@@ -66,15 +65,15 @@ impl Ceremony {
     /// Panics if `checkpoint` belongs to another epoch than `current`.
     pub fn new(genesis: &Genesis, current: Arc<EpochInfo>, checkpoint: Checkpoint) -> Self {
         assert_eq!(checkpoint.epoch, current.epoch, "the checkpoint must belong to the current epoch");
-        let approvals = checkpoint.approvals.clone();
+        let Checkpoint { approvals, next_height, .. } = checkpoint.clone();
         let mut ceremony = Self {
             is_development: genesis.development,
             block_interval_ms: genesis.block_interval_ms,
             create_spool: Box::new(|| Ok(Box::new(io::Cursor::new(Vec::new())))),
-            next_height: checkpoint.next_height,
             checkpoint,
             state: ChunkFilter {
                 chain_id: genesis.chain_id,
+                next_height,
                 current,
                 approvals,
                 content: None,
@@ -100,7 +99,7 @@ impl Ceremony {
     /// Only the spool causes errors. Every later call then fails too: rebuild the ceremony from its checkpoint.
     pub fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> io::Result<()> {
         self.check_poison()?;
-        let expected = (self.state.current.epoch, self.next_height);
+        let expected = (self.state.current.epoch, self.state.next_height);
         assert_eq!(
             (header.get_epoch(), header.get_height()),
             expected,
@@ -131,7 +130,7 @@ impl Ceremony {
     }
 
     pub fn get_next_height(&self) -> Height {
-        self.next_height
+        self.state.next_height
     }
 
     /// Returns the height of the block that made a change ready.
@@ -161,7 +160,7 @@ impl Ceremony {
         let started = self.checkpoint.started.as_ref();
         CeremonyStatus {
             epoch: current.epoch,
-            height: self.next_height.saturating_sub(1),
+            height: self.state.next_height.saturating_sub(1),
             next_sequence: approvals.get_next_sequence(current.get_fault_bound()),
             required_approval_count: current.get_threshold(),
             proposals: approvals.proposals.iter().map(Into::into).collect(),
@@ -181,7 +180,7 @@ impl Ceremony {
 
     fn check_poison(&self) -> io::Result<()> {
         if self.is_poisoned {
-            return Err(io::Error::other(format!("the spool failed in block {}", self.next_height)));
+            return Err(io::Error::other(format!("the spool failed in block {}", self.state.next_height)));
         }
         Ok(())
     }
@@ -242,8 +241,8 @@ impl Ceremony {
                 _ => {}
             }
         }
-        let height = self.next_height;
-        self.next_height += 1;
+        let height = self.state.next_height;
+        self.state.next_height += 1;
         if self.state.is_ready() {
             self.ready_height.get_or_insert(height);
         } else if let Some(proposal) = self.state.approvals.take_approved(self.state.current.get_threshold())
@@ -261,7 +260,7 @@ impl Ceremony {
     }
 
     fn advance_checkpoint(&mut self) {
-        self.checkpoint.next_height = self.next_height;
+        self.checkpoint.next_height = self.state.next_height;
         self.checkpoint.approvals.clone_from(&self.state.approvals);
     }
 

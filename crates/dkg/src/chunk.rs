@@ -8,7 +8,7 @@ use tiercert_crypto::{
     VoteSecret,
     ceremony::{Complaint, DealingKeys, Mask, Proof},
 };
-use tiercert_types::Hash;
+use tiercert_types::{Hash, Height};
 
 use crate::{approval::Approval, fragments::hash_value};
 
@@ -99,6 +99,24 @@ pub(crate) enum Body {
 #[derive(Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Chunk(pub(crate) Arc<Body>);
 
+/// Chunks on their way to a proposer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkBatch {
+    /// A filter below this height may not need the chunks yet.
+    pub height: Height,
+    pub chunks: Vec<Chunk>,
+}
+
+impl ChunkBatch {
+    /// The limit of the encoding.
+    pub const MAX_BYTES: usize = 48 << 10;
+    pub(crate) const HEADER_BYTES: usize = size_of::<Height>() + size_of::<u32>();
+
+    pub fn is_within_limit(&self) -> bool {
+        borsh::object_length(self).is_ok_and(|length| length <= Self::MAX_BYTES)
+    }
+}
+
 /// In descending order of priority. A complaint precedes the attestations that could end its step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ChunkKind {
@@ -115,7 +133,8 @@ pub enum ChunkKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChunkId {
     pub kind: ChunkKind,
-    sender: u32,
+    /// The number of its sender among those of this `kind`.
+    pub sender: u32,
     number: u64,
     scope: Hash,
 }

@@ -18,6 +18,8 @@ const DEALERS_PER_SPARE: usize = 16;
 /// A dealing times out after both. The first covers the window's blocks, and the second its computation.
 const MIN_TIMEOUT_BLOCK_COUNT: u64 = 40;
 const MIN_TIMEOUT_MS: u64 = 20_000;
+/// A block with a fragment counts as one tick, so that a chain with small blocks asks no further dealers.
+const TICKS_PER_IDLE_BLOCK: u64 = 4;
 /// A dealer that restarts must deal again. The limit bounds what a faulty dealer adds to the chain.
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
@@ -47,8 +49,8 @@ pub enum DealingState {
 struct Dealer {
     state: DealingState,
     attempt_count: u32,
-    /// The blocks until the timeout.
-    remaining_block_count: u64,
+    /// The ticks until the timeout.
+    remaining_tick_count: u64,
 }
 
 impl Dealer {
@@ -57,9 +59,13 @@ impl Dealer {
     }
 }
 
-/// The dealers that have been asked, by rank.
 #[derive(Clone, Default)]
-pub struct Dealers(Vec<Dealer>);
+pub struct Dealers {
+    /// By rank.
+    asked: Vec<Dealer>,
+    /// Whether the present block had a fragment.
+    has_new_fragment: bool,
+}
 
 fn get_window_size(plan: &Plan) -> usize {
     (WINDOW_BYTES / plan.get_dealing_size()).max(MIN_WINDOW_DEALER_COUNT)
@@ -72,53 +78,55 @@ fn get_target_count(plan: &Plan) -> usize {
 impl Dealers {
     /// Ends one block of the dealing step.
     pub fn request_dealings(&mut self, plan: &Plan, block_interval_ms: u64) {
-        for dealer in &mut self.0 {
-            dealer.remaining_block_count = dealer.remaining_block_count.saturating_sub(1);
+        let tick_count = if std::mem::take(&mut self.has_new_fragment) { 1 } else { TICKS_PER_IDLE_BLOCK };
+        for dealer in &mut self.asked {
+            dealer.remaining_tick_count = dealer.remaining_tick_count.saturating_sub(tick_count);
         }
         let active_count =
-            self.0.iter().filter(|dealer| dealer.is_pending() && dealer.remaining_block_count > 0).count();
+            self.asked.iter().filter(|dealer| dealer.is_pending() && dealer.remaining_tick_count > 0).count();
         let max_active_count = get_window_size(plan).min(get_target_count(plan) - self.count_complete());
         let dealer_count =
-            plan.dealers.len().min(self.0.len() + max_active_count.saturating_sub(active_count));
-        let remaining_block_count = MIN_TIMEOUT_BLOCK_COUNT.max(MIN_TIMEOUT_MS / block_interval_ms);
-        self.0.resize(
+            plan.dealers.len().min(self.asked.len() + max_active_count.saturating_sub(active_count));
+        let remaining_tick_count =
+            TICKS_PER_IDLE_BLOCK * MIN_TIMEOUT_BLOCK_COUNT.max(MIN_TIMEOUT_MS / block_interval_ms);
+        self.asked.resize(
             dealer_count,
-            Dealer { state: DealingState::Requested, attempt_count: 0, remaining_block_count },
+            Dealer { state: DealingState::Requested, attempt_count: 0, remaining_tick_count },
         );
     }
 
     /// Whether the dealer at `rank` will probably be asked within one window, and should compute its dealing now.
     pub fn is_upcoming(&self, plan: &Plan, rank: Rank) -> bool {
-        (self.0.len()..get_target_count(plan).min(self.0.len() + get_window_size(plan)))
+        (self.asked.len()..get_target_count(plan).min(self.asked.len() + get_window_size(plan)))
             .contains(&(rank as usize))
     }
 
     /// Returns the `attempt` of the dealer's next manifest, if it may publish one.
     pub fn get_next_attempt(&self, rank: Rank) -> Option<u32> {
-        let dealer = self.0.get(rank as usize)?;
+        let dealer = self.asked.get(rank as usize)?;
         (dealer.is_pending() && dealer.attempt_count < MAX_ATTEMPT_COUNT).then_some(dealer.attempt_count)
     }
 
     pub fn start_attempt(&mut self, rank: Rank, manifest: VerifiedManifest) {
         let missing_fragments = Bitmap::full(manifest.fragment_hashes.len());
-        self.0[rank as usize].attempt_count += 1;
+        self.asked[rank as usize].attempt_count += 1;
         self.set_state(rank, DealingState::Partial { manifest: Arc::new(manifest), missing_fragments });
     }
 
     pub fn set_state(&mut self, rank: Rank, state: DealingState) {
-        self.0[rank as usize].state = state;
+        self.asked[rank as usize].state = state;
     }
 
     /// Returns the manifest of a partial or counted dealing.
     pub fn get_manifest(&self, rank: Rank) -> Option<&Arc<VerifiedManifest>> {
-        match &self.0.get(rank as usize)?.state {
+        match &self.asked.get(rank as usize)?.state {
             DealingState::Partial { manifest, .. } | DealingState::Counted(manifest) => Some(manifest),
             _ => None,
         }
     }
 
     pub fn is_fragment_missing(&self, rank: Rank, manifest_digest: &Hash, index: u32) -> bool {
-        self.0.get(rank as usize).is_some_and(|dealer| {
+        self.asked.get(rank as usize).is_some_and(|dealer| {
             matches!(&dealer.state, DealingState::Partial { manifest, missing_fragments }
                 if manifest.digest == *manifest_digest && missing_fragments.contains(index))
         })
@@ -126,11 +134,20 @@ impl Dealers {
 
     /// Returns the manifest if the fragment at `index` completes the dealing.
     pub fn record_fragment(&mut self, rank: Rank, index: u32) -> Option<Arc<VerifiedManifest>> {
-        let DealingState::Partial { manifest, missing_fragments } = &mut self.0[rank as usize].state else {
+        let DealingState::Partial { manifest, missing_fragments } = &mut self.asked[rank as usize].state
+        else {
             return None;
         };
+        self.has_new_fragment = true;
         missing_fragments.remove(index);
         missing_fragments.is_empty().then(|| manifest.clone())
+    }
+
+    pub fn count_sending(&self) -> usize {
+        self.iter_ranks(|dealer| {
+            matches!(dealer.state, DealingState::Partial { .. }) && dealer.remaining_tick_count > 0
+        })
+        .count()
     }
 
     pub fn count_complete(&self) -> usize {
@@ -140,11 +157,11 @@ impl Dealers {
 
     /// Iterates over the counted dealings that are not excluded.
     pub fn iter_remaining(&self) -> impl Iterator<Item = (Rank, &Arc<VerifiedManifest>)> {
-        (0..self.0.len() as Rank).filter_map(|rank| Some((rank, self.get_remaining(rank)?)))
+        (0..self.asked.len() as Rank).filter_map(|rank| Some((rank, self.get_remaining(rank)?)))
     }
 
     pub fn get_remaining(&self, rank: Rank) -> Option<&Arc<VerifiedManifest>> {
-        self.get_manifest(rank).filter(|_| !self.0[rank as usize].is_pending())
+        self.get_manifest(rank).filter(|_| !self.asked[rank as usize].is_pending())
     }
 
     pub fn iter_pending(&self) -> impl Iterator<Item = Rank> {
@@ -152,6 +169,6 @@ impl Dealers {
     }
 
     fn iter_ranks(&self, is_selected: fn(&Dealer) -> bool) -> impl Iterator<Item = Rank> {
-        (0..).zip(&self.0).filter(move |(_, dealer)| is_selected(dealer)).map(|(rank, _)| rank)
+        (0..).zip(&self.asked).filter(move |(_, dealer)| is_selected(dealer)).map(|(rank, _)| rank)
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tiercert_crypto::ceremony::verify_digest;
-use tiercert_types::{EpochInfo, Hash};
+use tiercert_types::{Epoch, EpochInfo, Hash, Height};
 
 use crate::{
     approval::Approvals,
     change::compute_change_id,
-    chunk::{Body, Chunk},
+    chunk::{Body, Chunk, ChunkBatch},
     fragments::is_listed_fragment,
     progress::{Progress, Step},
 };
@@ -25,6 +25,7 @@ pub(crate) struct PartialContent {
 pub struct ChunkFilter {
     pub(crate) chain_id: Hash,
     pub(crate) current: Arc<EpochInfo>,
+    pub(crate) next_height: Height,
     pub(crate) approvals: Approvals,
     /// Present in [`Step::Content`].
     pub(crate) content: Option<PartialContent>,
@@ -84,6 +85,36 @@ impl ChunkFilter {
             }
             (Body::Signed { .. } | Body::Fragment { .. }, None) => false,
         }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.current.epoch
+    }
+
+    /// Returns the height of the last block that the filter reflects.
+    pub fn get_height(&self) -> Height {
+        self.next_height.saturating_sub(1)
+    }
+
+    /// Returns how many dealers are publishing fragments, and have not timed out.
+    pub fn count_sending_dealers(&self) -> usize {
+        self.progress.as_ref().map_or(0, |progress| progress.dealers.count_sending())
+    }
+
+    /// Groups `chunks`, which this filter needs, for sending.
+    pub fn split_into_batches(&self, chunks: Vec<Chunk>) -> Vec<ChunkBatch> {
+        // Before a change starts, a recipient's filter advances only with approvals.
+        let height = if self.approvals.started_sequence == 0 { Height::ZERO } else { self.get_height() };
+        let (mut batches, mut free_bytes) = (Vec::<ChunkBatch>::new(), 0);
+        for chunk in chunks {
+            if chunk.get_encoded_size() > free_bytes {
+                batches.push(ChunkBatch { height, chunks: Vec::new() });
+                free_bytes = ChunkBatch::MAX_BYTES - ChunkBatch::HEADER_BYTES;
+            }
+            free_bytes = free_bytes.saturating_sub(chunk.get_encoded_size());
+            batches.last_mut().expect("a batch was added").chunks.push(chunk);
+        }
+        batches
     }
 
     pub(crate) fn is_ready(&self) -> bool {

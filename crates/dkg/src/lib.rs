@@ -32,7 +32,9 @@ pub mod testing;
 pub use approval::{Approval, ApprovedChange};
 pub use ceremony::{Ceremony, Checkpoint};
 pub use change::{Change, ChangeError, KeyAction};
-pub use chunk::{Chunk, ChunkId, ChunkKind, MAX_CHUNK_BYTES, decode_system_data, encode_system_data};
+pub use chunk::{
+    Chunk, ChunkBatch, ChunkId, ChunkKind, MAX_CHUNK_BYTES, decode_system_data, encode_system_data,
+};
 pub use filter::ChunkFilter;
 pub use participant::{Eligibility, Participant, ShareError};
 pub use progress::{FaultKind, Step};

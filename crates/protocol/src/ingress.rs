@@ -129,6 +129,7 @@ impl Ingress<'_> {
                 && (sender == origin) != (self.config.index == destination)
         };
         match message {
+            Message::Chunks { batch, .. } => batch.is_within_limit(),
             Message::NoncePath(path) => path.is_well_formed(),
             Message::ProposalConfirmation { header, proof } => {
                 header.get_proposer().as_usize() < *validator_count
@@ -301,6 +302,8 @@ impl Ingress<'_> {
             Message::ProposalConfirmation { header, proof } => {
                 Message::ProposalConfirmation { header, proof }
             }
+            // Chunks are verified at a limited rate, once the ceremony has reached their height.
+            Message::Chunks { batch, hop } => Message::Chunks { batch, hop },
             // The others carry no certificate and no block.
             Message::FinalRequest { from_height, block_count } => {
                 Message::FinalRequest { from_height, block_count }

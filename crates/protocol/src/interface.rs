@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use tiercert_dkg::{Chunk, ChunkBatch, ChunkFilter};
 use tiercert_types::{
-    Aggregate, Block, DurableState, Epoch, EpochInfo, EpochStart, ExecutionVote, FullCertificate, Hash,
-    Height, Record, SavedCertificate, TransactionIndex, ValidatorIndex,
+    Aggregate, Block, ClientId, DurableState, Epoch, EpochInfo, EpochStart, ExecutionVote, FullCertificate,
+    Hash, Height, Record, SavedCertificate, TransactionIndex, ValidatorIndex,
 };
 
 use crate::{
@@ -51,6 +52,19 @@ pub struct ApplicationReport {
     pub votes: Vec<ExecutionVote>,
 }
 
+/// The state of the ceremony after a final block.
+pub struct CeremonyUpdate {
+    pub filter: ChunkFilter,
+    /// All chunks of this node that the ceremony needs.
+    pub own_chunks: Vec<Chunk>,
+}
+
+impl std::fmt::Debug for CeremonyUpdate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} chunks at height {}", self.own_chunks.len(), self.filter.get_height())
+    }
+}
+
 /// `Peer` is an index for a [`Validator`](crate::Validator), and a `PeerId` for a [`Supervisor`](crate::Supervisor).
 #[derive(Debug)]
 pub enum Input<Peer = ValidatorIndex> {
@@ -81,6 +95,13 @@ pub enum Input<Peer = ValidatorIndex> {
     Application(ApplicationReport),
     /// The application now rejects this transaction of a client, so it is no longer forwarded.
     Evict(Hash),
+    /// It is ignored unless it is for the present epoch.
+    Ceremony(Box<CeremonyUpdate>),
+    /// Chunks that a follower has posted, not yet verified.
+    RelayedChunks {
+        client: ClientId,
+        batch: ChunkBatch,
+    },
     /// Sets the maxima of the statistics to zero.
     ResetMaxima,
     /// The process will exit once [`Validator::is_shutdown_complete`](crate::Validator::is_shutdown_complete).
@@ -151,6 +172,8 @@ impl<Peer> Input<Peer> {
             Self::NextEpoch(next_epoch) => Input::NextEpoch(next_epoch),
             Self::Application(report) => Input::Application(report),
             Self::Evict(id) => Input::Evict(id),
+            Self::Ceremony(update) => Input::Ceremony(update),
+            Self::RelayedChunks { client, batch } => Input::RelayedChunks { client, batch },
             Self::ResetMaxima => Input::ResetMaxima,
             Self::Shutdown => Input::Shutdown,
             Self::Drain => Input::Drain,

@@ -44,6 +44,7 @@ mod staleness;
 mod supervisor;
 mod sync;
 mod sync_latency;
+mod system_data;
 mod threshold;
 mod time;
 mod timeouts;
@@ -53,7 +54,7 @@ mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
 pub use identity::{ChainIdentity, DataPath, EpochSource, NodeIdentity};
-pub use interface::{ApplicationReport, Input, Output, Setup, Start, SyncId};
+pub use interface::{ApplicationReport, CeremonyUpdate, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart, EvidenceRequest,

@@ -19,6 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckedShare, Hint, Share};
+use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
     Aggregate, Bitmap, Block, Certificate, ExecutionVote, FinalBlock, FullCertificate, Hash, Header, Height,
     MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
@@ -489,6 +490,11 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         votes: Vec<SignedExecution>,
         hop: Hop,
     },
+    /// Chunks of a key ceremony, for a proposer at [`Hop::Direct`], and otherwise for a forwarder.
+    Chunks {
+        batch: ChunkBatch,
+        hop: Hop,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
@@ -543,6 +549,7 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
                 | Self::Stripes { .. }
                 | Self::Transactions { .. }
                 | Self::Lane(LaneMessage::Transactions { .. } | LaneMessage::Stripes(_))
+                | Self::Chunks { .. }
                 | Self::Routed(RoutedMessage { is_bulk: true, .. })
         )
     }

@@ -20,7 +20,7 @@ use crate::{
     budget::{Account, Budget, get_message_cost_us, get_share_cost_us},
     chain::{Chain, Damage},
     config::Config,
-    data::{Arrival, Proposals, Transactions, seal_block},
+    data::{Arrival, Proposals, Transactions, seal_block, select_forwarder},
     drain::{Drain, ServiceStatus},
     execution::Executions,
     freshness::Freshness,
@@ -42,6 +42,7 @@ use crate::{
     shutdown::Shutdown,
     sync::{Fetcher, ViewStatus},
     sync_latency::SyncLatency,
+    system_data::SystemData,
     threshold::Threshold,
     time::{Time, Timers},
     timeouts::MAX_UNHEDGED_INTERVAL_US,
@@ -66,6 +67,7 @@ pub struct Validator {
     proposals: Proposals,
     transactions: Transactions,
     executions: Executions,
+    system_data: SystemData,
     fetcher: Fetcher,
     surveys: Surveys,
     router: Router,
@@ -140,6 +142,7 @@ impl Validator {
             proposals: Proposals::default(),
             transactions: Transactions::new(config.clone(), signer.clone(), verifier.clone()),
             executions: Executions::default(),
+            system_data: SystemData::new(),
             fetcher: Fetcher::default(),
             router: Router::new(seed),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
@@ -211,9 +214,13 @@ impl Validator {
             Input::NextEpoch(next) if next.get_info().epoch == self.config.epoch + 1 => {
                 self.chain.next_epoch = Some(next)
             }
-            Input::NextEpoch(_) => {}
             Input::Application(report) => self.executions.set_report(report),
             Input::Evict(id) => self.transactions.evict_transaction(&id),
+            Input::Ceremony(update) if update.filter.get_epoch() == self.config.epoch => {
+                self.system_data.handle_update(*update, &self.chain)
+            }
+            Input::NextEpoch(_) | Input::Ceremony(_) => {}
+            Input::RelayedChunks { client, batch } => self.system_data.handle_client_batch(client, batch),
             Input::ResetMaxima => {
                 (self.max_backlog, self.proposals.max_amplification) = (0, 0.0);
                 self.threshold.reset_maxima();
@@ -509,6 +516,7 @@ impl Validator {
             self.agreement.handle_preliminary(height, chain, log);
             if let Some(block) = chain.deliver_preliminary() {
                 self.freshness.record_final(&block, chain, &self.context);
+                self.system_data.record_final(&block);
                 self.transactions.remove_final(&block, chain, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
@@ -552,7 +560,7 @@ impl Validator {
                         &permit,
                         nonce_root,
                         executions,
-                        &self.transactions,
+                        (&self.transactions, &mut self.system_data),
                         overlay,
                         chain,
                         context,
@@ -634,6 +642,14 @@ impl Validator {
         let valid_block = self.agreement.get_valid_block(chain);
         self.transactions.report_capacity(is_voter, is_voting, &self.overlay.links, context, outbox);
         self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
+        let select_forwarder = |attempt| select_forwarder(context.config.shard, attempt, context);
+        self.system_data.poll(
+            || self.transactions.capacity.predict_next_limit(),
+            select_forwarder,
+            chain,
+            context,
+            outbox,
+        );
         self.proposals.poll(chain, context, outbox);
         self.overlay.prepare_next_views(
             || self.transactions.list_peers(chain, context),

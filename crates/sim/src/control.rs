@@ -268,6 +268,11 @@ impl Simulation {
         self.schedule(self.now_us, process, Event::Input(Input::Drain));
     }
 
+    /// Passes `input` to `process` now, if that is running.
+    pub fn inject_input(&mut self, process: ProcessId, input: Input<tiercert_types::PeerId>) {
+        self.schedule(self.now_us, process, Event::Input(input));
+    }
+
     pub fn undo_drain(&mut self, process: ProcessId) {
         self.schedule(self.now_us, process, Event::Input(Input::UndoDrain));
     }

@@ -208,6 +208,9 @@ impl PartialBody {
 }
 
 impl Block {
+    /// What system data adds to a body, beyond its own length.
+    pub const SYSTEM_DATA_MARKER_BYTES: usize = SYSTEM_DATA_MARKER.len();
+
     /// Builds a block, setting `transaction_count`, `transactions_root` and `metadata_hash` in `header`.
     ///
     /// Panics if no block of the header's epoch can have `metadata`.

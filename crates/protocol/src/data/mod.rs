@@ -22,6 +22,7 @@ mod upload;
 mod usage;
 
 pub use self::{
+    forwarding::select_forwarder,
     proposals::{Arrival, Proposals, is_scheduled},
     region_limits::{get_view_period_us, report_catch_up_limit},
     sealing::seal_block,

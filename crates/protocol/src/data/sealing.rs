@@ -1,6 +1,8 @@
 //! Builds this validator's blocks.
 
+use bytes::Bytes;
 use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
+use tiercert_dkg::MAX_CHUNK_BYTES;
 use tiercert_types::{Block, BlockKind, Commitments, Hash, Header};
 
 use super::{
@@ -13,13 +15,16 @@ use crate::{
     message::Cut,
     overlay::{Overlay, context::Context},
     schedule::{Metadata, Parent},
+    system_data::{SystemData, get_system_data_limit},
 };
+
+const MARKER_BYTES: usize = Block::SYSTEM_DATA_MARKER_BYTES;
 
 pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
     nonce_root: Hash,
     proposed: ProposedExecutions,
-    transactions: &Transactions,
+    (transactions, system_data): (&Transactions, &mut SystemData),
     overlay: &Overlay,
     chain: &Chain,
     context: &Context,
@@ -42,19 +47,45 @@ pub fn seal_block(
     let metadata = Metadata { nonce_root, ..metadata };
     let depth = chain.get_pending_depth(&header);
     let kind = chain.select_kind(&parent.block);
-    let selected = (kind != BlockKind::Closing
-        && !proposed.is_backlog_full
-        && depth <= MAX_PENDING_DEPTH
-        && chain.damage.is_index_complete())
-    .then(|| transactions.select(&parent.block, config.slots.get_time_ms(slot), chain, context));
-    let Selection { entries, parts } = selected.unwrap_or_default();
+    let (mut selected, mut chunks) = (Selection::default(), Bytes::new());
+    if kind != BlockKind::Closing && depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete() {
+        // The ceremony gets half of a block, and whatever the transactions leave.
+        let (limit, max_bytes) =
+            (transactions.compute_block_limit(chain, context), config.parameters.max_block_bytes);
+        let mut select_chunks = |limit: usize| {
+            system_data.select_chunks(
+                &parent.block,
+                get_system_data_limit(limit.saturating_sub(MARKER_BYTES), context),
+                chain,
+            )
+        };
+        chunks = select_chunks(limit.min(max_bytes) / 2);
+        let reserved_bytes = if chunks.is_empty() { 0 } else { chunks.len() + MARKER_BYTES };
+        if !proposed.is_backlog_full {
+            selected = transactions.select(
+                &parent.block,
+                config.slots.get_time_ms(slot),
+                reserved_bytes,
+                chain,
+                context,
+            );
+        }
+        let count_bytes =
+            || selected.entries.iter().map(|(_, transaction)| transaction.get_encoded_size()).sum();
+        if reserved_bytes > 0
+            && let free_bytes = limit.min(max_bytes).saturating_sub(count_bytes())
+            && free_bytes > reserved_bytes + MAX_CHUNK_BYTES
+        {
+            chunks = select_chunks(free_bytes);
+        }
+    }
     let commitments = Commitments {
         executions: proposed.executions,
         application: proposed.counters,
-        ..Commitments::new(kind, &[])
+        ..Commitments::new(kind, &chunks)
     };
-    let block = Block::seal_with_ids(header, metadata.encode(&commitments), entries, &[]);
-    let cut = parts.map(|parts| Cut { parts, system_data: block.get_system_data() });
+    let block = Block::seal_with_ids(header, metadata.encode(&commitments), selected.entries, &chunks);
+    let cut = selected.parts.map(|parts| Cut { parts, system_data: block.get_system_data() });
     SealedBlock {
         block,
         cut,

@@ -292,11 +292,19 @@ impl Transactions {
         }
     }
 
+    /// Returns the body size of a full block of this validator.
+    pub fn compute_block_limit(&self, chain: &Chain, context: &Context) -> usize {
+        self.region_limits
+            .compute_own_limit(&self.capacity, context)
+            .min(self.find_stall_limit(chain, context))
+    }
+
     /// Chooses the transactions of a child of `parent` at `slot_time_ms`, such that the block is valid.
     pub fn select(
         &self,
         parent: &Block,
         slot_time_ms: u64,
+        reserved_bytes: usize,
         chain: &Chain,
         context: &Context,
     ) -> Selection<'_> {
@@ -324,14 +332,9 @@ impl Transactions {
             true => topology.shards[topology.get_shard(sender)].members.len(),
             false => 1,
         };
-        let mut entries = select_entries(
-            eligible,
-            self.region_limits
-                .compute_own_limit(&self.capacity, context)
-                .min(self.find_stall_limit(chain, context)),
-            get_weight,
-        );
-        let mut body_bytes = 0;
+        let limit = self.compute_block_limit(chain, context);
+        let mut entries = select_entries(eligible, limit - reserved_bytes.min(limit / 2), get_weight);
+        let mut body_bytes = reserved_bytes;
         let fitting = entries.iter().take_while(|(_, entry)| {
             body_bytes += entry.transaction.get_encoded_size();
             body_bytes <= parameters.max_block_bytes

@@ -231,6 +231,7 @@ impl Validator {
                     lanes.needs_pass |= lanes.handle_message(sender, message, chain, context, outbox);
                 }
             }
+            Message::Chunks { batch, hop } => self.system_data.handle_peer_batch(sender, batch, hop),
             Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
             Message::BlockLimit { body_bytes } => {
                 self.transactions.region_limits.record_report(sender, body_bytes, context)

@@ -53,6 +53,7 @@ mod small_regions;
 mod start;
 mod support;
 mod survey_floods;
+mod system_data;
 mod timing;
 mod trials;
 mod unverified_input;

@@ -196,6 +196,7 @@ fn build_samples() -> Vec<Message> {
         Message::BlockLimit { body_bytes: 30 },
         Message::CatchUpLimit { body_bytes: 33 },
         Message::DiskRate { bytes_per_ms: 34 },
+        Message::Chunks { batch: tiercert_dkg::ChunkBatch { height, chunks: Vec::new() }, hop: Hop::Shard },
         Message::SpaceClaim,
         Message::Shutdown,
         Message::ProposalConfirmation { header: block.header.clone(), proof: Some(aggregate.clone()) },

@@ -3,11 +3,11 @@
 use blstrs::Scalar;
 use tiercert_types::{Hash, PublicKey};
 
-use super::proof::{Proof, Relation, create_proof, hash_to_scalar, verify_proof};
+use super::proof::{Proof, Relation, create_proof, decode_scalar, hash_to_scalar, verify_proof};
 use crate::{
     curve::decode_key,
     erasure::call_and_erase,
-    secret::{SecretScalar, VoteSecret},
+    secret::{SecretScalar, ShareSecret, VoteSecret},
 };
 
 /// The secret of the key to which dealers encrypt a validator's values.
@@ -62,6 +62,30 @@ impl VoteSecret {
             let candidates = [self.derive_encryption_secret(), self.0.clone()];
             candidates.into_iter().find(|secret| secret.get_public_key() == *key).map(DecryptionSecret)
         })
+    }
+
+    /// Encrypts `share` for storage beside public data.
+    pub fn seal_share(&self, share: &ShareSecret) -> Vec<[u8; 32]> {
+        let seal_point = |point: &SecretScalar| {
+            (point.to_scalar() + self.derive_pad(&point.get_public_key())).to_bytes_be()
+        };
+        call_and_erase(|| share.0.iter().map(seal_point).collect())
+    }
+
+    /// Returns `None` unless `sealed` is the result of [`Self::seal_share`] for the share with `share_keys`.
+    pub fn open_share(&self, sealed: &[[u8; 32]], share_keys: &[PublicKey]) -> Option<ShareSecret> {
+        let open_point = |(index, key): (usize, &PublicKey)| {
+            let point = SecretScalar::new(decode_scalar(sealed.get(index)?)? - self.derive_pad(key));
+            (point.get_public_key() == *key).then_some(point)
+        };
+        call_and_erase(|| {
+            share_keys.iter().enumerate().map(open_point).collect::<Option<_>>().map(ShareSecret)
+        })
+    }
+
+    /// A `share_key` has one secret, so no pad encrypts two values.
+    fn derive_pad(&self, share_key: &PublicKey) -> Scalar {
+        hash_to_scalar(&[b"tiercert/v1/ceremony/sealed-share", self.as_bytes(), &share_key.0])
     }
 
     fn derive_encryption_secret(&self) -> SecretScalar {

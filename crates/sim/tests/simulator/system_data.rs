@@ -1,0 +1,150 @@
+//! The transport of a real ceremony's chunks. One ceremony stands for those of all validators.
+
+use std::collections::BTreeSet;
+
+use tiercert_dkg::{
+    Change, ChunkBatch, Step, decode_system_data,
+    testing::{Cluster, Forger},
+};
+use tiercert_protocol::{CeremonyUpdate, Hop, Input, Message};
+use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Violation};
+use tiercert_types::{ClientId, Level, ValidatorIndex};
+
+use crate::support::*;
+
+const OLD_COUNT: usize = 13;
+const NEW_COUNT: usize = 20;
+
+struct Run {
+    simulation: Simulation,
+    cluster: Cluster,
+    /// The updates of the odd validators, whose ceremonies lag by one block.
+    delayed_updates: Vec<(usize, CeremonyUpdate)>,
+}
+
+impl Run {
+    fn start(share_width: usize) -> Result<Self, Violation> {
+        let mut cluster = Cluster::new(OLD_COUNT, 1, NEW_COUNT);
+        let change =
+            Change { share_width, min_attestations: Some(16), ..cluster.create_change(0..NEW_COUNT) };
+        cluster.submissions =
+            (0..OLD_COUNT).map(|node| cluster.get_forger(node).approve_unchecked(&change)).collect();
+        Ok(Self { simulation: start_cluster(Config::new(OLD_COUNT))?, cluster, delayed_updates: Vec::new() })
+    }
+
+    fn apply_next_block(&mut self) -> TestResult {
+        let Self { simulation, cluster, delayed_updates } = self;
+        let block_count = cluster.blocks.len();
+        simulation.wait_until("a block is final", 20 * SECOND, |simulation| {
+            simulation.get_chain().len() > block_count
+        })?;
+        let block = simulation.get_chain()[block_count].clone();
+        cluster.append_block(block.header.clone(), block.get_system_data());
+        for (process, update) in delayed_updates.drain(..) {
+            simulation.inject_input(process, Input::Ceremony(Box::new(update)));
+        }
+        let (ceremony, filter) = (&cluster.ceremony, cluster.ceremony.get_filter());
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            let mut own_chunks = node.participant.collect_chunks(ceremony, &node.eligibility).unwrap();
+            let submissions = cluster
+                .submissions
+                .iter()
+                .filter(|submission| submission.get_approval().validator.as_usize() == index);
+            own_chunks.extend(submissions.flat_map(|submission| submission.collect_chunks(ceremony)));
+            if index >= OLD_COUNT {
+                for batch in filter.split_into_batches(own_chunks) {
+                    simulation.inject_input(
+                        OLD_COUNT - 2,
+                        Input::RelayedChunks { client: ClientId(index as u64), batch },
+                    );
+                }
+            } else if index % 2 == 1 {
+                delayed_updates.push((index, CeremonyUpdate { filter: filter.clone(), own_chunks }));
+            } else {
+                simulation.inject_input(
+                    index,
+                    Input::Ceremony(Box::new(CeremonyUpdate { filter: filter.clone(), own_chunks })),
+                );
+            }
+        }
+        simulation.run_for(MILLISECOND)
+    }
+
+    fn get_step(&self) -> Option<Step> {
+        self.cluster.ceremony.get_status().change.map(|change| change.step)
+    }
+
+    fn run_until(&mut self, step: Step, timeout_us: u64) -> TestResult {
+        let start_us = self.simulation.get_time_us();
+        while self.get_step() != Some(step) {
+            assert!(
+                self.simulation.get_time_us() < start_us + timeout_us,
+                "{:#?}",
+                self.cluster.ceremony.get_status()
+            );
+            self.apply_next_block()?;
+        }
+        println!("{step:?} after {} ms", (self.simulation.get_time_us() - start_us) / MILLISECOND);
+        Ok(())
+    }
+}
+
+#[test]
+fn ceremony_misses_no_slot_and_repeats_no_chunk() -> TestResult {
+    // Each dealing has 14 fragments.
+    let mut run = Run::start(100)?;
+    let start_us = run.simulation.get_time_us();
+    run.run_until(Step::Ready, 25 * SECOND)?;
+    let rounds =
+        measure_past_rounds(&mut run.simulation, &Vec::from_iter(0..OLD_COUNT), Level::Full, start_us)?;
+    assert_eq!(rounds.missed_slot_count, 0, "{rounds:?}");
+    let mut ids = BTreeSet::new();
+    for chunk in run.cluster.blocks.iter().flat_map(|(_, system_data)| decode_system_data(system_data)) {
+        assert!(ids.insert(chunk.get_id()), "{chunk:?} is in two blocks");
+    }
+    run.simulation.finish()
+}
+
+#[test]
+fn ceremony_completes_after_f_validators_crash_with_the_chunks_that_they_hold() -> TestResult {
+    for first_process in [0, 4, 7] {
+        let mut run = Run::start(1)?;
+        run.run_until(Step::Attest, 20 * SECOND)?;
+        run.simulation.run_for(20 * MILLISECOND)?;
+        (first_process..first_process + 4).for_each(|process| run.simulation.crash(process));
+        run.run_until(Step::Ready, 30 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn forged_chunks_from_peers_and_clients_reach_no_block_and_displace_no_authentic_one() -> TestResult {
+    let mut run = Run::start(1)?;
+    run.run_until(Step::Deal, 20 * SECOND)?;
+    let forge_attestation = |party| Forger { party, ..run.cluster.get_forger(0) }.create_attestation(true);
+    let chunks = Vec::from_iter((1..NEW_COUNT as u32).map(forge_attestation));
+    while run.get_step() != Some(Step::Ready) {
+        let batch = ChunkBatch { height: run.cluster.ceremony.get_next_height(), chunks: chunks.clone() };
+        for process in 1..OLD_COUNT {
+            for hop in [Hop::Direct, Hop::Shard] {
+                run.simulation.deliver_message(
+                    ValidatorIndex(0),
+                    process,
+                    Message::Chunks { batch: batch.clone(), hop },
+                );
+            }
+            run.simulation
+                .inject_input(process, Input::RelayedChunks { client: ClientId(0), batch: batch.clone() });
+        }
+        run.apply_next_block()?;
+        assert!(run.cluster.blocks.len() < 60);
+    }
+    assert!(
+        run.cluster
+            .blocks
+            .iter()
+            .flat_map(|(_, system_data)| decode_system_data(system_data))
+            .all(|chunk| !chunks.contains(&chunk))
+    );
+    Ok(())
+}
