@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
     ClientId, Hash, Refusal, Transaction,
     development::{Diagnostics, Faults},
@@ -37,6 +38,11 @@ pub enum Command {
     RelayNonce {
         nonce: Hash,
         reply: oneshot::Sender<NonceReceipt>,
+    },
+    /// Passes a follower's chunks, not yet verified, towards the next blocks.
+    RelayChunks {
+        batch: ChunkBatch,
+        client: ClientId,
     },
     SetFaults(Faults),
     ResetMaxima,

@@ -14,7 +14,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
 use tiercert_application::Application;
+use tiercert_dkg::CeremonyStatus;
 use tiercert_storage::Reader;
 use tiercert_types::{
     Aggregate, Block, Epoch, EpochInfo, EpochStart, Finality, FullCertificate, Genesis, Hash, Header, Health,
@@ -25,6 +27,7 @@ use tokio::{sync::Notify, time::timeout};
 use crate::{
     clock::{ChainTime, Clock},
     error::{ErrorCode, Result},
+    json::append_json,
     latencies::Latencies,
     progress::Progress,
     steady_clock::SteadyInstant,
@@ -135,6 +138,8 @@ pub struct Ledger {
     chain: Mutex<Chain>,
     /// Its thread reads from this ledger, so a strong reference would keep both alive.
     application: OnceLock<Weak<Application>>,
+    /// The JSON of `GET /v1/change`.
+    change_status: Mutex<Option<Bytes>>,
 }
 
 impl Ledger {
@@ -161,6 +166,7 @@ impl Ledger {
             clock,
             transaction_index,
             application: OnceLock::new(),
+            change_status: Mutex::default(),
             chain: Mutex::new(Chain {
                 heights: [tip_height, tip_height, saved_height],
                 next_slot_time_ms,
@@ -177,6 +183,22 @@ impl Ledger {
                 validator_index: validator_index.into(),
             }),
         })
+    }
+
+    pub fn set_change_status(&self, status: &CeremonyStatus) {
+        #[derive(Serialize)]
+        struct Answer<'a> {
+            chain_id: Hash,
+            #[serde(flatten)]
+            status: &'a CeremonyStatus,
+        }
+        let mut json = Vec::new();
+        append_json(&mut json, &Answer { chain_id: self.genesis.chain_id, status });
+        *self.change_status.lock() = Some(json.into());
+    }
+
+    pub(crate) fn get_change_status(&self) -> Option<Bytes> {
+        self.change_status.lock().clone()
     }
 
     /// Panics unless `block` is at the height after the preliminary height.

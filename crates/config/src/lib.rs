@@ -23,7 +23,7 @@ mod vote_log;
 pub use address::{AddressChange, change_address};
 pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
-pub use change::{ChangeRequest, create_change, read_change, write_change};
+pub use change::{CeremonyKeys, ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};
 pub use file::{
     read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,

@@ -1,7 +1,7 @@
 //! The private part of a change, for a member of either set. It stores nothing: after a restart, it derives all that
 //! it needs from the vote secret and the ceremony, and deals anew if its dealing was incomplete.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive};
+use std::{collections::BTreeMap, io};
 
 use tiercert_crypto::{
     ShareSecret, VoteSecret,
@@ -27,7 +27,7 @@ pub struct Eligibility {
     /// Its vote log is neither lost nor a copy.
     pub has_current_log: bool,
     /// The peer protocol versions that it implements.
-    pub protocol_versions: RangeInclusive<u32>,
+    pub protocol_versions: &'static [u32],
 }
 
 /// Why a validator has no share for the next epoch.

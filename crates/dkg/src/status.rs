@@ -1,5 +1,7 @@
 //! The status of an epoch's changes, for operators.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use tiercert_types::{Epoch, Hash, Height, ValidatorIndex};
 
@@ -11,6 +13,7 @@ use crate::{
     progress::{FaultKind, Progress, Step},
 };
 
+/// Its `Display` form is the text for a terminal, and escapes every string.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CeremonyStatus {
     pub epoch: Epoch,
@@ -133,5 +136,70 @@ impl ChangeStatus {
         self.waiting_for = awaited_parties.into_iter().map(|party| describe_party(plan, party)).collect();
         let describe_fault = |&(party, kind)| Fault { kind, validator: describe_party(plan, party) };
         self.faults = progress.faults.iter().map(describe_fault).collect();
+    }
+}
+
+impl fmt::Display for PartyStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.old_index {
+            Some(index) => write!(formatter, "validator {index}")?,
+            None => write!(formatter, "joiner {}", self.new_index.unwrap_or_default())?,
+        }
+        if !self.name.is_empty() {
+            write!(formatter, " {:?}", self.name)?;
+        }
+        write!(formatter, " at {}", self.address.escape_debug())
+    }
+}
+
+impl fmt::Display for ChangeStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { change_id, sequence, missing_count, missing_proposer_count, .. } = self;
+        write!(formatter, "Change {change_id} (sequence {sequence}) ")?;
+        match self.step {
+            Step::Content => write!(formatter, "awaits its content from a running approver."),
+            Step::Deal => write!(formatter, "lacks {missing_count} of its dealings."),
+            Step::Attest if *missing_count > 0 => {
+                write!(formatter, "lacks at least {missing_count} of its attestations.")
+            }
+            Step::Attest => {
+                write!(formatter, "awaits all attestations, or {missing_proposer_count} further proposers.")
+            }
+            Step::Mask => write!(formatter, "lacks {missing_count} of its masks."),
+            Step::Ready => write!(formatter, "is ready."),
+            Step::Failed => {
+                write!(formatter, "has failed: {:?}", self.failure.as_deref().unwrap_or_default())
+            }
+        }?;
+        self.waiting_for.iter().try_for_each(|party| write!(formatter, "\nWaiting for {party}"))?;
+        self.faults.iter().try_for_each(|Fault { kind, validator }| {
+            write!(formatter, "\nFault of {validator}: {kind:?}")
+        })?;
+        self.share_margin
+            .iter()
+            .try_for_each(|margin| write!(formatter, "\nAttested shares beyond the threshold: {margin}"))
+    }
+}
+
+impl fmt::Display for CeremonyStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Epoch {} at height {}.", self.epoch, self.height)?;
+        for change_id in &self.exposed_changes {
+            writeln!(
+                formatter,
+                "Change {change_id} was replaced during its masks, so its roster counts as a past epoch."
+            )?;
+        }
+        for ProposalStatus { change_id, sequence, approvers } in &self.proposals {
+            let counts = format!("{} of {}", approvers.len(), self.required_approval_count);
+            writeln!(
+                formatter,
+                "Change {change_id} (sequence {sequence}) has {counts} approvals, from validators {approvers:?}."
+            )?;
+        }
+        match &self.change {
+            Some(change) => change.fmt(formatter),
+            None => write!(formatter, "No change has started."),
+        }
     }
 }

@@ -4,7 +4,7 @@ use tiercert_protocol::{Input, Validator};
 use tiercert_types::PeerId;
 use tokio::sync::oneshot;
 
-use crate::control::{ControlCommand, Request, Response};
+use crate::control::Response;
 
 #[derive(Default)]
 pub struct DrainRequests {
@@ -13,18 +13,8 @@ pub struct DrainRequests {
 }
 
 impl DrainRequests {
-    /// Returns the input that executes `command`. A reply fails only if the command has ended.
-    pub fn accept_command(&mut self, ControlCommand { request, reply }: ControlCommand) -> Input<PeerId> {
-        match request {
-            Request::Drain => {
-                self.replies.push(reply);
-                Input::Drain
-            }
-            Request::UndoDrain => {
-                let _ = reply.send(Ok(()));
-                Input::UndoDrain
-            }
-        }
+    pub fn await_trial(&mut self, reply: oneshot::Sender<Response>) {
+        self.replies.push(reply);
     }
 
     /// Answers the commands once the trial has ended. If all were interrupted, returns the input that cancels it.

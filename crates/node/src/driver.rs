@@ -19,7 +19,9 @@ use tokio::sync::mpsc;
 
 use crate::{
     application::watch_reports,
+    ceremony::NodeCondition,
     completion::Completion,
+    control::{ControlCommand, Request},
     drain::DrainRequests,
     history::History,
     node::{Channels, Node},
@@ -118,9 +120,14 @@ impl Driver<'_> {
                 }
                 poll_channel(&mut channels.completions, &mut context, |item| self.handle_completion(item));
                 poll_channel(&mut channels.control_commands, &mut context, |command| {
-                    let input = self.drain_requests.accept_command(command);
-                    self.handle_input(input);
+                    self.handle_control_command(command)
                 });
+                let ceremony = &self.node.ceremony;
+                let inputs = [
+                    ceremony.take_update().map(Input::Ceremony),
+                    ceremony.take_next_epoch().map(Input::NextEpoch),
+                ];
+                inputs.into_iter().flatten().for_each(|input| self.handle_input(input));
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }
@@ -179,6 +186,21 @@ impl Driver<'_> {
         self.handle_input(input);
     }
 
+    /// A reply fails only if the operator's command has ended.
+    fn handle_control_command(&mut self, ControlCommand { request, reply }: ControlCommand) {
+        match request {
+            Request::Drain => {
+                self.drain_requests.await_trial(reply);
+                self.handle_input(Input::Drain);
+            }
+            Request::UndoDrain => {
+                let _ = reply.send(Ok(()));
+                self.handle_input(Input::UndoDrain);
+            }
+            Request::Approve(approved) => self.node.ceremony.submit_approval(approved, reply),
+        }
+    }
+
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
@@ -190,6 +212,9 @@ impl Driver<'_> {
                 self.node.nonce_requests.insert(nonce, reply, &self.node.ledger.get_epoch_info().parameters);
             }
             Command::Evict(id) => self.handle_input(Input::Evict(id)),
+            Command::RelayChunks { batch, client } => {
+                self.handle_input(Input::RelayedChunks { client, batch })
+            }
             Command::SetFaults(faults) => self.set_faults(faults),
             Command::ResetMaxima => self.handle_input(Input::ResetMaxima),
             Command::GetDiagnostics { reply } => drop(reply.send(self.get_diagnostics())),
@@ -266,6 +291,8 @@ impl Driver<'_> {
                 Output::Peers(peers) => self.network.set_persistent_peers(&peers),
                 Output::EpochEntered(_) => unreachable!("the protocol is told of no change"),
                 Output::Preliminary { block, aggregate } => {
+                    let health = get_validator(&mut self.supervisor).get_health();
+                    self.node.ceremony.publish_block(&block, NodeCondition::from(health));
                     self.node.ledger.publish_preliminary(block, aggregate)
                 }
                 Output::Full { height, certificate } => self.node.ledger.publish_full(height, certificate),

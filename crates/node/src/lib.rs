@@ -8,6 +8,7 @@
 //! | `scrub` | looks for damage |
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
+//! | `ceremony` | evaluates changes of the validator set, and takes part in them |
 //! | `http` | the client API and the operator's [`control`] socket |
 //! | `application`, `results` | execute blocks in the application, and store its results |
 //! | `allocator` | returns freed memory to the kernel |
@@ -15,6 +16,7 @@
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod application;
+mod ceremony;
 mod clock;
 mod completion;
 pub mod control;

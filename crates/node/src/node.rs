@@ -5,7 +5,7 @@ use std::{io, net::TcpListener, sync::Arc, thread::JoinHandle};
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tiercert_api::{ApplicationHost, Command, Ledger};
-use tiercert_config::NodeConfig;
+use tiercert_config::{CeremonyKeys, NodeConfig};
 use tiercert_storage::{Reader, Writer};
 use tiercert_types::{DurableState, Genesis, Height, TransactionIndex, ValidatorIndex};
 use tokio::{
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     application::start_application,
+    ceremony::{CeremonyFiles, CeremonyThread, Resources},
     clock::Clock,
     completion::Completion,
     control::{ControlCommand, ControlServer},
@@ -58,6 +59,7 @@ pub struct Node {
     pub application: Option<Arc<ApplicationHost>>,
     pub log: LogWriter,
     pub damage: DamageMonitor,
+    pub ceremony: CeremonyThread,
     pub clock: Clock,
     pub notifier: Arc<Notifier>,
     pub completion_sender: mpsc::Sender<Completion>,
@@ -87,6 +89,12 @@ impl Node {
         let progress_file = start_scrub(reader.clone(), completion_sender.clone())?;
         let notifier = Arc::new(Notifier::default());
         let log = LogWriter::start(writer, durable_state, notifier.clone().into())?;
+        let keys = CeremonyKeys::read(&config)?;
+        let files =
+            Arc::new(CeremonyFiles { directory: config.data_dir.clone(), chain_id: genesis.chain_id, keys });
+        let resources =
+            Resources { genesis: genesis.clone(), reader: reader.clone(), ledger: ledger.clone(), files };
+        let ceremony = CeremonyThread::start(resources, notifier.clone().into())?;
 
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let application =
@@ -108,6 +116,7 @@ impl Node {
         let node = Self {
             api_thread: spawn_thread("http", move || api_runtime.block_on(api))?,
             damage: DamageMonitor::new(reader.clone(), progress_file),
+            ceremony,
             clock: Clock::new(),
             nonce_requests: NonceRequests::default(),
             config,

@@ -2,6 +2,7 @@
 
 mod application;
 mod chain;
+mod change;
 mod development;
 mod operations;
 mod replication;
@@ -54,6 +55,8 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::get_epoch))
         .routes(routes!(replication::stream_chain))
         .routes(routes!(replication::relay_nonce))
+        .routes(routes!(change::relay_chunks))
+        .routes(routes!(change::get_change))
         .routes(routes!(operations::get_status))
         .routes(routes!(get_openapi))
         .routes(routes!(operations::check_liveness))

@@ -1,8 +1,10 @@
 //! The OpenAPI document against the server's real responses.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde_json::{Value, json};
+use tiercert_dkg::{Ceremony, Checkpoint};
+use tiercert_types::{Epoch, Height};
 
 use crate::{
     client::build_request,
@@ -24,6 +26,10 @@ async fn every_documented_response_matches_a_real_one() {
     let transactions = build_transactions(3, 8);
     let id = validator.save_block(None, &transactions).block.transaction_ids[1].to_string();
     validator.enter_next_epoch();
+    let (genesis, checkpoint) = (&*validator.chain.genesis, Checkpoint::new(Epoch::ZERO, Height(1)));
+    validator
+        .ledger
+        .set_change_status(&Ceremony::new(genesis, Arc::new(genesis.into()), checkpoint).get_status());
     let document: Value = validator.get("/v1/openapi.json").await.parse(200);
     let mut operation_count = 0;
     for (template, item) in document["paths"].as_object().unwrap() {
@@ -46,6 +52,7 @@ async fn every_documented_response_matches_a_real_one() {
             let body = match path.as_str() {
                 "/v1/transactions" => json!(transactions[1]),
                 "/v1/replication/nonces" => json!({"nonce": id}),
+                "/v1/replication/chunks" => json!({"batch": "00".repeat(12)}),
                 _ => json!({"delay_ms": 1}),
             };
             if let Some(schema) = operation.pointer("/requestBody/content/application~1json/schema") {
@@ -94,7 +101,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 20);
+    assert_eq!(operation_count, 22);
 }
 
 #[tokio::test]

@@ -48,6 +48,7 @@ impl Protocol {
                 let _ = reply.send(self.refusal.map_or(Ok(()), Err));
             }
             Command::SetFaults(faults) => self.faults = Some(faults),
+            Command::RelayChunks { .. } => {}
             Command::RelayNonce { nonce, reply } => {
                 self.relayed_nonces.push(nonce);
                 let _ = reply.send(NonceReceipt { height: Height(9), path: vec![Hash::default()] });

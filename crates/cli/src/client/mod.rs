@@ -1,8 +1,9 @@
-//! The client commands: `submit`, `watch`, `outcome`, `query`, `status`, `verify` and `compact-genesis`.
+//! The client commands: `submit`, `watch`, `outcome`, `query`, `status`, `verify`, `compact-genesis` and `epoch`.
 
 mod arguments;
 mod compact_genesis;
 mod document;
+mod epoch;
 mod outcome;
 mod query;
 mod status;
@@ -28,12 +29,16 @@ pub enum ClientCommand {
     Verify(verify::Arguments),
     /// Print the small genesis for wallets, from a file or from an endpoint.
     CompactGenesis(compact_genesis::Arguments),
+    /// Change the validators, their keys or the parameters of a running chain.
+    #[command(subcommand)]
+    Epoch(epoch::EpochCommand),
 }
 
 pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         match command {
+            ClientCommand::Epoch(command) => epoch::run_command(command).await,
             ClientCommand::Submit(arguments) => submit::run_command(arguments).await,
             ClientCommand::Watch(arguments) => watch::run_command(arguments).await,
             ClientCommand::Outcome(arguments) => outcome::run_command(arguments).await,

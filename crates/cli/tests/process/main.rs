@@ -4,6 +4,7 @@ mod api;
 mod application;
 mod bench;
 mod catch_up;
+mod ceremony;
 mod development;
 mod devnet;
 mod disk_faults;

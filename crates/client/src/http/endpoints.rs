@@ -82,7 +82,7 @@ pub struct Endpoints {
     pub(super) proof_latency: Arc<Mutex<Duration>>,
     pub(super) pools: Arc<Pools>,
     download_lag: Arc<Mutex<DownloadLag>>,
-    chain_id: Option<Hash>,
+    pub(super) chain_id: Option<Hash>,
 }
 
 impl Endpoints {

@@ -2,6 +2,7 @@
 
 mod application;
 mod block;
+mod change;
 mod client;
 mod clock;
 mod endpoints;

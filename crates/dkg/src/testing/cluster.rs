@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub const ELIGIBLE: Eligibility =
-    Eligibility { has_history: true, has_current_log: true, protocol_versions: 5..=6 };
+    Eligibility { has_history: true, has_current_log: true, protocol_versions: &[5, 6] };
 /// 2.5 MB/s at the default block interval.
 const MAX_SYSTEM_DATA_BYTES: usize = 1_250_000;
 const MAX_BLOCKS_PER_STEP: usize = 2000;

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tiercert_dkg::ApprovedChange;
 use tiercert_types::Hash;
 
-/// The longest line that either side reads.
-pub const MAX_LINE_BYTES: u64 = 64 << 10;
+/// The longest line that either side reads. The largest change has about 6 MB.
+pub const MAX_LINE_BYTES: u64 = 8 << 20;
 
 /// What an operator asks of the running validator.
 #[derive(Debug, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ pub enum Request {
     /// Answered when the trial ends.
     Drain,
     UndoDrain,
+    /// Answered once the approval is stored.
+    Approve(Box<ApprovedChange>),
 }
 
 /// The error is a message for the operator.

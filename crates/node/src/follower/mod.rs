@@ -1,5 +1,6 @@
 //! The event loop of a follower: it feeds the state machine, and sends its requests to the upstreams.
 
+mod chunks;
 mod forwarding;
 mod repair;
 
@@ -22,10 +23,12 @@ use tiercert_types::{Health, PeerId, Record, Refusal, development::Diagnostics};
 use tokio::{runtime::Builder, sync::mpsc, time::sleep_until};
 
 use self::{
+    chunks::{ChunkSender, post_batch},
     forwarding::{MAX_FORWARD_COUNT, Submission, forward_submission},
     repair::Repairer,
 };
 use crate::{
+    ceremony::NodeCondition,
     history::find_latest_epoch_start,
     node::{Channels, Node},
 };
@@ -61,6 +64,7 @@ pub fn run_follower(
         stream: stream::pending().boxed(),
         nonce_answers: FuturesUnordered::new(),
         forwards: FuturesUnordered::new(),
+        chunk_sender: ChunkSender::default(),
     };
     let result = runtime.block_on(driver.run(channels));
     // A name resolution in progress must not delay the exit.
@@ -76,6 +80,7 @@ struct Driver<'a> {
     /// The rate of nonces and their timeout bound these.
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwards: FuturesUnordered<LocalBoxFuture<'a, ()>>,
+    chunk_sender: ChunkSender,
 }
 
 impl Driver<'_> {
@@ -105,6 +110,7 @@ impl Driver<'_> {
                     if let Some(sync_id) = self.node.log.take_completed_sync()? {
                         self.handle_input(FollowerInput::Synced(sync_id));
                     }
+                    self.post_own_chunks();
                 }
                 command = channels.commands.recv() => self.handle_command(command.context("the HTTP server stopped")?),
                 Some(command) = channels.control_commands.recv() => {
@@ -121,6 +127,14 @@ impl Driver<'_> {
 
     fn handle_input(&mut self, input: FollowerInput) {
         self.follower.handle(input, self.node.clock.read());
+    }
+
+    fn post_own_chunks(&mut self) {
+        let Some(update) = self.node.ceremony.take_update() else { return };
+        for batch in self.chunk_sender.select_batches(*update) {
+            let upstream = self.follower.get_statistics().current_upstream + self.chunk_sender.timeout_count;
+            self.forwards.push(post_batch(self.upstreams, upstream, batch).boxed_local());
+        }
     }
 
     /// Returns the time of the next call.
@@ -140,7 +154,7 @@ impl Driver<'_> {
     }
 
     fn execute_output(&mut self, output: FollowerOutput) {
-        let (Node { log, ledger, .. }, upstreams) = (&mut *self.node, self.upstreams);
+        let (Node { log, ledger, ceremony, .. }, upstreams) = (&mut *self.node, self.upstreams);
         match output {
             FollowerOutput::OpenStream { upstream, request } => {
                 self.stream = upstreams.open_replication_stream(upstream, request)
@@ -159,7 +173,14 @@ impl Driver<'_> {
             }
             FollowerOutput::Append(record) => log.append(record),
             FollowerOutput::Sync(sync_id) => log.request_sync(sync_id),
-            FollowerOutput::Preliminary { block, aggregate } => ledger.publish_preliminary(block, aggregate),
+            FollowerOutput::Preliminary { block, aggregate } => {
+                let (is_synced, state) = (self.follower.get_not_ready_reason().is_none(), log.get_state());
+                ceremony.publish_block(
+                    &block,
+                    NodeCondition { is_synced, has_current_log: !state.is_lost && !state.is_copy },
+                );
+                ledger.publish_preliminary(block, aggregate)
+            }
             FollowerOutput::Full { height, certificate } => ledger.publish_full(height, certificate),
             FollowerOutput::Saved(certificate) => ledger.publish_saved(certificate),
             FollowerOutput::EpochStart(start) => ledger.publish_epoch(start),
@@ -180,6 +201,10 @@ impl Driver<'_> {
                     let _ = reply.send(forward_submission(upstreams, upstream, &submission).await);
                 }));
             }
+            // The joiner repeats what is dropped.
+            Command::RelayChunks { .. } if forwards.len() >= MAX_FORWARD_COUNT / 2 => {}
+            Command::RelayChunks { batch, .. } => forwards
+                .push(post_batch(upstreams, follower.get_statistics().current_upstream, batch).boxed_local()),
             Command::RelayNonce { nonce, reply } => {
                 follower.relay_nonce(nonce, node.clock.read());
                 node.nonce_requests.insert(nonce, reply, &follower.get_epoch_info().parameters);

@@ -312,7 +312,7 @@ impl Transactions {
             let parts = store.select_cut(
                 parent,
                 slot_time_ms,
-                self.config.parameters.max_block_bytes,
+                self.config.parameters.max_block_bytes - reserved_bytes,
                 chain,
                 context,
             );

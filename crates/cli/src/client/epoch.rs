@@ -1,0 +1,183 @@
+//! `epoch propose`, `approve` and `status`: a change of the validator set of a running chain.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::anyhow;
+use clap::{Args, Subcommand};
+use tiercert_client::{Client, Options};
+use tiercert_config::{
+    CeremonyKeys, ChangeRequest, NodeConfig, create_change, read_change, read_genesis, write_change,
+};
+use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary, RegionMargin};
+use tiercert_node::control::{Request, send_request};
+use tiercert_types::{Epoch, EpochInfo, GenesisCoverage};
+
+use super::arguments::ConnectionArguments;
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
+
+/// The node answers between two blocks of a ceremony, one of which can take many seconds.
+const APPROVAL_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Subcommand)]
+pub enum EpochCommand {
+    /// Write the file of a change, for the operators to approve.
+    Propose(ProposeArguments),
+    /// Sign a change as this validator, and submit it through its running node. t approvals start the change.
+    Approve(ApproveArguments),
+    /// Show the epoch, the change in progress and whom it waits for, unverified.
+    Status(StatusArguments),
+}
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    /// The entries of all validators of the next epoch. Their order sets the indices [default: the present roster].
+    #[arg(long, num_args = 1.., value_name = "FILE")]
+    roster: Vec<PathBuf>,
+    /// The new file that receives the change.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Set a parameter, share_width or min_attestations. It may be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Replace the group key. Every verifier with only the group key must then install the new one.
+    #[arg(long)]
+    new_group_key: bool,
+    /// Deal new shares even if the validators stay the same.
+    #[arg(long)]
+    refresh_shares: bool,
+    /// The peer protocol version of the next epoch [default: the present one].
+    #[arg(long, value_name = "VERSION")]
+    protocol_version: Option<u32>,
+    /// Print the difference as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Args)]
+pub struct ApproveArguments {
+    /// The file from `epoch propose`.
+    file: PathBuf,
+    /// The config.toml of the running validator.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Only check the change and print its difference.
+    #[arg(long)]
+    dry_run: bool,
+    /// Print the difference as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct StatusArguments {
+    /// Print the status as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_command(command: EpochCommand) -> anyhow::Result<()> {
+    match command {
+        EpochCommand::Propose(arguments) => propose_change(arguments).await,
+        EpochCommand::Approve(arguments) => approve_change(arguments).await,
+        EpochCommand::Status(StatusArguments { json, connection }) => {
+            let status: CeremonyStatus =
+                connection.create_endpoints(Options::default())?.get_change_status().await?.value;
+            if json { print_json(&status) } else { print_line(status) }
+        }
+    }
+}
+
+/// An endpoint that lies about the epoch or the sequence number only causes a change that every node refuses.
+async fn fetch_current_epoch(client: &Client) -> anyhow::Result<(CeremonyStatus, Arc<EpochInfo>)> {
+    let status: CeremonyStatus = client.get_endpoints().get_change_status().await?.value;
+    let is_compact = client.get_genesis().validators.iter().any(|validator| validator.digest.is_some());
+    if status.epoch == Epoch::ZERO
+        && (is_compact || client.get_genesis_coverage() != GenesisCoverage::Complete)
+    {
+        return Err(BadInput::wrap(anyhow!(
+            "a change of epoch 0 needs the complete genesis, with addresses and share_keys"
+        )));
+    }
+    let current = client.get_epoch_info(status.epoch).await?;
+    Ok((status, current))
+}
+
+fn print_summary(change: &Change, current: &EpochInfo, json: bool) -> anyhow::Result<()> {
+    let summary = ChangeSummary::new(change, current);
+    summary
+        .regions
+        .iter()
+        .filter_map(RegionMargin::format_warning)
+        .for_each(|warning| tracing::warn!("{warning}"));
+    if json { print_json(&summary) } else { print_line(summary) }
+}
+
+async fn propose_change(arguments: ProposeArguments) -> anyhow::Result<()> {
+    let ProposeArguments {
+        roster,
+        out,
+        set,
+        new_group_key,
+        refresh_shares,
+        protocol_version,
+        json,
+        connection,
+    } = arguments;
+    let client = connection.create_client()?;
+    let (status, current) = fetch_current_epoch(&client).await?;
+    let request = ChangeRequest {
+        roster_paths: roster,
+        settings: set,
+        new_group_key,
+        refresh_shares,
+        protocol_version,
+    };
+    let change = create_change(client.get_genesis(), &current, status.next_sequence, &request)?;
+    write_change(&out, &change)?;
+    print_summary(&change, &current, json)?;
+    if json {
+        return Ok(());
+    }
+    print_line(format_args!(
+        "It starts once {} operators run: tiercert epoch approve {} --config config.toml",
+        current.get_threshold(),
+        out.display()
+    ))
+}
+
+async fn approve_change(arguments: ApproveArguments) -> anyhow::Result<()> {
+    let config = NodeConfig::read(&arguments.config)?;
+    let keys = CeremonyKeys::read(&config)?.ok_or_else(|| {
+        BadInput::wrap(anyhow!(
+            "{} has no vote_key: only a validator can approve",
+            arguments.config.display()
+        ))
+    })?;
+    let client = Client::new(
+        read_genesis(&config.genesis)?,
+        [format!("http://{}", config.api.address)],
+        Options::default(),
+    )?;
+    let (_, current) = fetch_current_epoch(&client).await?;
+    let change = read_change(&arguments.file, client.get_genesis(), &current)?;
+    if !arguments.dry_run {
+        let approved =
+            ApprovedChange::sign(change.clone(), client.get_genesis(), &current, &keys.vote_secret)
+                .map_err(BadInput::wrap)?;
+        send_request(&config.data_dir, &Request::Approve(Box::new(approved)), APPROVAL_TIMEOUT)?
+            .map_err(anyhow::Error::msg)?;
+    }
+    // A closed output ends the command with status 0, so it must not precede the submission.
+    print_summary(&change, &current, arguments.json)?;
+    if arguments.json || arguments.dry_run {
+        return Ok(());
+    }
+    print_line("The validator has stored the approval, and publishes it. See `tiercert epoch status`.")
+}

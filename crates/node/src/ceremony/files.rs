@@ -1,0 +1,93 @@
+//! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain.
+
+use std::{fs, io, path::PathBuf};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tiercert_config::{CeremonyKeys, replace_public_file};
+use tiercert_crypto::ShareSecret;
+use tiercert_dkg::{ApprovedChange, Checkpoint};
+use tiercert_types::{Epoch, EpochInfo, Hash, PublicKey};
+
+const APPROVAL_FILE: &str = "ceremony.approval";
+
+pub struct CeremonyFiles {
+    pub directory: PathBuf,
+    pub chain_id: Hash,
+    /// `None` on a follower without keys.
+    pub keys: Option<CeremonyKeys>,
+}
+
+fn format_checkpoint_name(epoch: Epoch) -> String {
+    format!("ceremony-{epoch}.checkpoint")
+}
+
+/// The epochs that keep a share have one file.
+fn format_share_name(share_keys: &[PublicKey]) -> String {
+    format!("ceremony-{:.16}.share", share_keys[0])
+}
+
+impl CeremonyFiles {
+    /// Returns `None` unless `info` lists this node's vote key.
+    pub fn find_share_keys<'a>(&self, info: &'a EpochInfo) -> Option<&'a [PublicKey]> {
+        let vote_key = self.keys.as_ref()?.vote_secret.get_public_key();
+        Some(&info.members.iter().find(|member| member.vote_key == vote_key)?.share_keys)
+    }
+
+    /// Returns this node's share in the epoch `info`, checked against its share keys.
+    pub fn read_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
+        let (CeremonyKeys { vote_secret, dealt_share }, share_keys) =
+            (self.keys.as_ref()?, self.find_share_keys(info)?);
+        dealt_share.clone().filter(|share| share.get_public_keys() == share_keys).or_else(|| {
+            let sealed = self.read_value::<Vec<_>>(&format_share_name(share_keys));
+            vote_secret
+                .open_share(&sealed.inspect_err(|error| tracing::warn!("{error:#}")).ok()??, share_keys)
+        })
+    }
+
+    /// The file is encrypted with the vote key, because operators copy data directories to other nodes.
+    pub fn write_share(&self, share: &ShareSecret) -> Result<()> {
+        let sealed =
+            self.keys.as_ref().expect("only a node with keys has a share").vote_secret.seal_share(share);
+        self.write_value(&format_share_name(&share.get_public_keys()), &sealed)
+    }
+
+    pub fn read_checkpoint(&self, epoch: Epoch) -> Result<Option<Checkpoint>> {
+        self.read_value(&format_checkpoint_name(epoch))
+    }
+
+    pub fn write_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        self.write_value(&format_checkpoint_name(checkpoint.epoch), checkpoint)
+    }
+
+    pub fn read_approval(&self) -> Result<Option<ApprovedChange>> {
+        Ok(self.read_value(APPROVAL_FILE)?.map(|(change, approval)| ApprovedChange { change, approval }))
+    }
+
+    pub fn write_approval(&self, ApprovedChange { change, approval }: &ApprovedChange) -> Result<()> {
+        self.write_value(APPROVAL_FILE, &(change, approval))
+    }
+
+    /// Returns `None` if the file is absent, is damaged or belongs to another chain.
+    fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.directory.join(name);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let parts = bytes
+            .split_first_chunk()
+            .filter(|(checksum, content)| **checksum == self.compute_checksum(name, content).0);
+        Ok(parts.and_then(|(_, content)| borsh::from_slice(content).ok()))
+    }
+
+    fn write_value(&self, name: &str, value: &impl BorshSerialize) -> Result<()> {
+        let content = borsh::to_vec(value)?;
+        let bytes = [&self.compute_checksum(name, &content).0, &content[..]].concat();
+        Ok(replace_public_file(&self.directory.join(name), &bytes)?)
+    }
+
+    fn compute_checksum(&self, name: &str, content: &[u8]) -> Hash {
+        Hash::compute(&[&self.chain_id.0, name.as_bytes(), content])
+    }
+}

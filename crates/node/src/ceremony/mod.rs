@@ -1,0 +1,79 @@
+//! The `ceremony` thread: it evaluates the changes of the validator set in the final blocks, and takes part in them.
+
+mod files;
+mod mailbox;
+mod runner;
+
+use std::{sync::Arc, task::Waker};
+
+use anyhow::Result;
+use tiercert_crypto::ShareSecret;
+use tiercert_dkg::ApprovedChange;
+use tiercert_protocol::{CeremonyUpdate, NextEpoch};
+use tiercert_types::{Block, EpochInfo};
+use tokio::sync::oneshot;
+
+pub use self::{files::CeremonyFiles, mailbox::NodeCondition, runner::Resources};
+use self::{mailbox::Mailbox, runner::run_ceremonies};
+use crate::{control::Response, threads::spawn_thread};
+
+/// A dealing takes seconds of CPU time, and must not delay a vote on a busy machine.
+const NICE_INCREMENT: i32 = 5;
+
+/// The thread ends with the process. It writes every file atomically.
+#[derive(Clone)]
+pub struct CeremonyThread {
+    mailbox: Arc<Mailbox>,
+    files: Arc<CeremonyFiles>,
+}
+
+impl CeremonyThread {
+    /// `waker` announces an update or the next epoch.
+    pub fn start(resources: Resources, waker: Waker) -> Result<Self> {
+        let mailbox = Arc::new(Mailbox::new(waker));
+        let thread = Self { mailbox: mailbox.clone(), files: resources.files.clone() };
+        spawn_thread("ceremony", move || {
+            // SAFETY: `nice` has no precondition. On Linux it affects only the calling thread.
+            unsafe { libc::nice(NICE_INCREMENT) };
+            run_ceremonies(&resources, &mailbox)
+        })?;
+        Ok(thread)
+    }
+
+    /// Takes each block that becomes final, in order.
+    pub fn publish_block(&self, block: &Block, condition: NodeCondition) {
+        self.mailbox.push_block(block, condition);
+    }
+
+    /// `reply` follows once the approval is stored.
+    pub fn submit_approval(&self, approved: Box<ApprovedChange>, reply: oneshot::Sender<Response>) {
+        if let Some((_, reply)) = self.mailbox.modify_state(|state| state.approval.replace((approved, reply)))
+        {
+            let _ = reply.send(Err("another approval has replaced this one".into()));
+        }
+    }
+
+    pub fn take_update(&self) -> Option<Box<CeremonyUpdate>> {
+        self.mailbox.state.lock().update.take()
+    }
+
+    /// The share of that epoch is stored by then.
+    pub fn take_next_epoch(&self) -> Option<NextEpoch> {
+        self.mailbox.state.lock().next_epoch.take()
+    }
+
+    /// Returns this node's share in the epoch `info`, whose preceding blocks must be stored or published.
+    ///
+    /// If the share is not derived yet, this waits for the thread, unless that lacks a block or its disk fails.
+    #[expect(dead_code, reason = "the node enters no later epoch yet")]
+    pub fn wait_for_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
+        self.files.read_share(info).or_else(|| {
+            let mut state = self.mailbox.state.lock();
+            self.mailbox
+                .changed
+                .wait_while(&mut state, |state| state.derived_epoch < Some(info.epoch) && !state.is_failing);
+            drop(state);
+            self.files.read_share(info)
+        })
+    }
+}

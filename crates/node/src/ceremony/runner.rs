@@ -1,0 +1,265 @@
+//! The loop of the `ceremony` thread, over the epochs and their blocks.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tiercert_api::Ledger;
+use tiercert_dkg::{
+    ApprovedChange, Ceremony, Checkpoint, Eligibility, Participant, ShareError, Step, Submission,
+};
+use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
+use tiercert_protocol::{CeremonyUpdate, NextEpoch};
+use tiercert_storage::Reader;
+use tiercert_types::{Commitments, Epoch, EpochInfo, Genesis, Header, Height};
+
+use super::{
+    files::CeremonyFiles,
+    mailbox::{Mailbox, NodeCondition},
+};
+
+/// A start replays at most this many blocks, unless a change is in progress.
+const CHECKPOINT_BLOCK_COUNT: u64 = 256;
+/// Between two reads of what the log has not stored yet.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// After a failure of the disk, or at a damaged block.
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+pub struct Resources {
+    pub genesis: Arc<Genesis>,
+    pub reader: Reader,
+    pub ledger: Arc<Ledger>,
+    pub files: Arc<CeremonyFiles>,
+}
+
+impl Resources {
+    /// Also returns the first height of `epoch`.
+    fn read_epoch(&self, epoch: Epoch) -> Result<(Arc<EpochInfo>, Height)> {
+        if epoch == Epoch::ZERO {
+            return Ok((Arc::new((&*self.genesis).into()), Height(1)));
+        }
+        let start = self
+            .reader
+            .read_epoch_start(epoch)?
+            .with_context(|| format!("the start of epoch {epoch} is not stored"))?;
+        Ok((start.info.clone(), start.get_first_height()))
+    }
+
+    /// Returns a height from `first_height` on, below which all blocks predate system data. They can be years of history.
+    fn skip_old_blocks(&self, first_height: Height) -> Height {
+        let (mut low, mut high) = (first_height, self.reader.get_tip_height() + 1);
+        while low < high {
+            let middle = low + high.distance_from(low) / 2;
+            match self.reader.read_final(middle) {
+                Ok(Some(stored)) if Commitments::split_metadata(&stored.block.metadata).is_none() => {
+                    low = middle + 1
+                }
+                _ => high = middle,
+            }
+        }
+        low
+    }
+
+    /// Returns the epoch of the log, or if this node lacks its share there, the epoch whose ceremony dealt that.
+    fn find_first_epoch(&self) -> Result<Epoch> {
+        let (latest, _) = self.read_epoch(self.reader.get_epoch())?;
+        let share_keys = self.files.find_share_keys(&latest);
+        if share_keys.is_some() && latest.epoch > Epoch::ZERO && self.files.read_share(&latest).is_none() {
+            for epoch in Epoch::ZERO.iter_through(latest.epoch - 1).rev() {
+                if self.files.find_share_keys(&self.read_epoch(epoch)?.0) != share_keys {
+                    return Ok(epoch);
+                }
+            }
+        }
+        Ok(latest.epoch)
+    }
+}
+
+/// Repeats `operation` until it succeeds. The node works meanwhile, but takes no part in a change.
+fn retry_until_success<T>(mailbox: &Mailbox, mut operation: impl FnMut() -> Result<T>) -> T {
+    loop {
+        let error = match operation() {
+            Ok(result) => return result,
+            Err(error) => error,
+        };
+        if !mailbox.modify_state(|state| std::mem::replace(&mut state.is_failing, true)) {
+            tracing::warn!("cannot evaluate changes of the validator set until this is repaired: {error:#}");
+        }
+        if let Some((_, reply)) = mailbox.state.lock().approval.take() {
+            let _ = reply.send(Err(format!("{error:#}")));
+        }
+        thread::sleep(RETRY_DELAY);
+    }
+}
+
+pub fn run_ceremonies(resources: &Resources, mailbox: &Mailbox) -> ! {
+    let mut epoch = retry_until_success(mailbox, || resources.find_first_epoch());
+    loop {
+        retry_until_success(mailbox, || Runner::new(resources, mailbox, epoch)?.run_epoch());
+        epoch += 1;
+    }
+}
+
+struct Runner<'a> {
+    resources: &'a Resources,
+    mailbox: &'a Mailbox,
+    first_height: Height,
+    ceremony: Ceremony,
+    participant: Option<Participant>,
+    /// The approval of an earlier process. It is submitted after the replay.
+    stored_approval: Option<ApprovedChange>,
+    submission: Option<Submission>,
+    stored_checkpoint_height: Height,
+    /// Spreads the writes of the nodes on one disk.
+    checkpoint_phase: u64,
+    /// Whether the event loop's filter may be outdated. Without a change, a block causes no update.
+    needs_update: bool,
+    /// The sequence number and the step that were logged last.
+    logged_step: Option<(u64, Step)>,
+}
+
+impl<'a> Runner<'a> {
+    fn new(resources: &'a Resources, mailbox: &'a Mailbox, epoch: Epoch) -> Result<Self> {
+        let ((info, first_height), files) = (resources.read_epoch(epoch)?, &resources.files);
+        mailbox.modify_state(|state| state.derived_epoch = state.derived_epoch.max(Some(epoch)));
+        let create_checkpoint = || Checkpoint::new(epoch, resources.skip_old_blocks(first_height));
+        let (checkpoint, directory) =
+            (files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint), files.directory.clone());
+        Ok(Self {
+            resources,
+            mailbox,
+            first_height,
+            participant: files
+                .keys
+                .as_ref()
+                .map(|keys| Participant::new(keys.vote_secret.clone(), files.read_share(&info))),
+            stored_approval: files.read_approval()?,
+            submission: None,
+            stored_checkpoint_height: checkpoint.next_height,
+            checkpoint_phase: rand::random_range(0..CHECKPOINT_BLOCK_COUNT),
+            ceremony: Ceremony::new(&resources.genesis, info, checkpoint)
+                .with_spool(move || Ok(Box::new(tempfile::tempfile_in(&directory)?))),
+            needs_update: true,
+            logged_step: None,
+        })
+    }
+
+    fn run_epoch(mut self) -> Result<()> {
+        let (mailbox, reader, epoch) =
+            (self.mailbox, &self.resources.reader, self.ceremony.get_current_epoch().epoch);
+        while self.ceremony.get_ready_height().is_none() || reader.get_epoch() <= epoch {
+            let approval = mailbox.state.lock().approval.take();
+            if let Some((approved, reply)) = approval {
+                let _ = reply.send(self.submit_approval(&approved).map_err(|error| format!("{error:#}")));
+            }
+            match retry_until_success(mailbox, || self.read_next_block()) {
+                Some((header, system_data)) if header.get_epoch() == epoch => {
+                    self.apply_block(&header, &system_data)?
+                }
+                Some(_) if reader.get_epoch() > epoch => break,
+                Some(_) => thread::sleep(POLL_INTERVAL),
+                None => {
+                    self.publish_state()?;
+                    self.wait_for_input();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_next_block(&self) -> Result<Option<(Header, Bytes)>> {
+        let (height, mut state) = (self.ceremony.get_next_height(), self.mailbox.state.lock());
+        state.blocks.retain(|(header, _)| header.get_height() >= height);
+        if let Some(block) = state.blocks.front().filter(|(header, _)| header.get_height() == height) {
+            return Ok(Some(block.clone()));
+        }
+        drop(state);
+        let stored = self.resources.reader.read_final(height)?;
+        Ok(stored.map(|stored| (stored.block.header.clone(), stored.block.get_system_data())))
+    }
+
+    fn wait_for_input(&self) {
+        let mut state = self.mailbox.state.lock();
+        state.is_failing = false;
+        match state.blocks.front().map(|(header, _)| header.get_height()) {
+            None if state.approval.is_none() => self.mailbox.changed.wait(&mut state),
+            Some(height) if height > self.ceremony.get_next_height() => {
+                _ = self.mailbox.changed.wait_for(&mut state, POLL_INTERVAL)
+            }
+            _ => {}
+        }
+    }
+
+    fn submit_approval(&mut self, approved: &ApprovedChange) -> Result<()> {
+        let submission = Submission::new(approved, &self.ceremony)?;
+        self.resources.files.write_approval(approved)?;
+        (self.submission, self.stored_approval, self.needs_update) = (Some(submission), None, true);
+        Ok(())
+    }
+
+    fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> Result<()> {
+        self.ceremony
+            .apply_block(header, system_data)
+            .context("cannot use the temporary file of the dealings")?;
+        // A joiner has no validator before the first block, which an earlier update could reach.
+        self.needs_update |= !system_data.is_empty() || header.get_height() == self.first_height;
+        let (checkpoint, is_ready) =
+            (self.ceremony.get_checkpoint(), self.ceremony.get_ready_height() == Some(header.get_height()));
+        if (is_ready || header.height % CHECKPOINT_BLOCK_COUNT == self.checkpoint_phase)
+            && std::mem::replace(&mut self.stored_checkpoint_height, checkpoint.next_height)
+                != checkpoint.next_height
+        {
+            self.resources.files.write_checkpoint(checkpoint)?;
+        }
+        if let Some(info) = self.ceremony.get_next_epoch().filter(|_| is_ready) {
+            self.store_share(info.epoch)?;
+            let (epoch, next_epoch) = (info.epoch, NextEpoch::new(info, header.get_height()));
+            self.mailbox.modify_state(|state| {
+                (state.derived_epoch, state.next_epoch) = (Some(epoch), Some(next_epoch))
+            });
+            self.mailbox.waker.wake_by_ref();
+        }
+        Ok(())
+    }
+
+    fn store_share(&mut self, epoch: Epoch) -> Result<()> {
+        match self.participant.as_mut().map(|participant| participant.derive_share(&self.ceremony)) {
+            Some(Ok(share)) => self.resources.files.write_share(&share)?,
+            Some(Err(error @ ShareError::Spool(_))) => return Err(error.into()),
+            None | Some(Err(ShareError::NotMember)) => {}
+            Some(Err(error)) => tracing::error!(%epoch, "this validator has no threshold share: {error}"),
+        }
+        Ok(())
+    }
+
+    /// Follows the newest block.
+    fn publish_state(&mut self) -> Result<()> {
+        let (ceremony, status) = (&self.ceremony, self.ceremony.get_status());
+        self.resources.ledger.set_change_status(&status);
+        if let Some(change) = &status.change
+            && self.logged_step.replace((change.sequence, change.step)) != self.logged_step
+        {
+            tracing::info!(sequence = change.sequence, step = ?change.step, failure = change.failure, "the validator set is changing");
+        }
+        if let Some(approved) = self.stored_approval.take() {
+            self.submission = Submission::new(&approved, ceremony).ok();
+        }
+        self.submission.take_if(|submission| submission.is_finished(ceremony));
+        if !std::mem::take(&mut self.needs_update) && status.change.is_none() {
+            return Ok(());
+        }
+        let mut own_chunks =
+            self.submission.as_ref().map_or(Vec::new(), |submission| submission.collect_chunks(ceremony));
+        let NodeCondition { is_synced, has_current_log } = self.mailbox.state.lock().condition;
+        if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
+            let has_history = self.resources.reader.get_damaged_ranges().is_empty();
+            let eligibility =
+                Eligibility { has_history, has_current_log, protocol_versions: SUPPORTED_PROTOCOL_VERSIONS };
+            own_chunks.extend(participant.collect_chunks(ceremony, &eligibility)?);
+        }
+        let update = Box::new(CeremonyUpdate { filter: ceremony.get_filter().clone(), own_chunks });
+        let _outdated = self.mailbox.state.lock().update.replace(update);
+        self.mailbox.waker.wake_by_ref();
+        Ok(())
+    }
+}
