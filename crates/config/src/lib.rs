@@ -35,7 +35,7 @@ pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeCo
 pub use roster::read_roster;
 pub use setup::{
     FollowerSetup, InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator,
-    install_validator, load_node, load_validator,
+    install_validator, load_node, load_validator, read_keys,
 };
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;

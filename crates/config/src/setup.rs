@@ -93,7 +93,8 @@ pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
     }
 }
 
-pub(crate) fn read_keys(config: &NodeConfig) -> Result<Option<Keys>> {
+/// Returns `None` for a follower without keys.
+pub fn read_keys(config: &NodeConfig) -> Result<Option<Keys>> {
     let paths = config.vote_key.as_ref().zip(config.transport_key.as_ref());
     paths.map(|(vote_path, transport_path)| Keys::read(vote_path, transport_path)).transpose()
 }

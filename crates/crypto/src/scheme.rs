@@ -63,6 +63,11 @@ impl Claim<'_> {
 pub trait Scheme: Send + Sync {
     fn sign_vote(&self, statement: &Statement) -> Signature;
 
+    /// A validator without a share still votes. The result of its [`Scheme::sign_share`] is invalid.
+    fn has_share(&self) -> bool {
+        true
+    }
+
     fn sign_share(&self, statement: &Statement) -> Share;
 
     /// Signs with the transport key. `digest` must include a domain tag.

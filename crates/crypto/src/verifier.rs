@@ -149,7 +149,12 @@ impl Verifier {
 
     /// Whether all `claims` hold in epoch 0.
     pub fn verify_claims(&self, claims: &[Claim<'_>]) -> bool {
-        self.get_epoch(Epoch::ZERO).is_ok_and(|epoch| epoch.keys.verify_claims(claims))
+        self.verify_epoch_claims(Epoch::ZERO, claims)
+    }
+
+    /// Whether `epoch` is known, and all `claims` hold in it. The caller checks their heights and signer counts.
+    pub fn verify_epoch_claims(&self, epoch: Epoch, claims: &[Claim<'_>]) -> bool {
+        self.get_epoch(epoch).is_ok_and(|epoch| epoch.keys.verify_claims(claims))
     }
 
     fn get_epoch(&self, epoch: Epoch) -> Result<KnownEpoch, VerifyError> {

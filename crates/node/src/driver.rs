@@ -1,6 +1,7 @@
 //! The event loop of a validator: it feeds the protocol and executes its outputs.
 
 use std::{
+    sync::Arc,
     task::{self, Poll, Waker},
     time::{Duration, Instant},
 };
@@ -9,10 +10,10 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
-use tiercert_network::{Event, Network, Priority};
-use tiercert_protocol::{Envelope, Input, Output, Supervisor, Validator};
+use tiercert_network::{EpochSettings, Event, Network, PeerInfo, Priority};
+use tiercert_protocol::{Envelope, Input, Message, Output, Supervisor, SyncId, Validator};
 use tiercert_types::{
-    PeerId, ValidatorIndex,
+    Epoch, EpochInfo, Health, NotReadyReason, PeerId, Refusal, ValidatorIndex,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::sync::mpsc;
@@ -23,6 +24,7 @@ use crate::{
     completion::Completion,
     control::{ControlCommand, Request},
     drain::DrainRequests,
+    epochs::StoredEpochs,
     history::History,
     node::{Channels, Node},
     peers::PeerDirectory,
@@ -37,17 +39,17 @@ const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 pub struct Driver<'a> {
     pub node: &'a mut Node,
     pub supervisor: Supervisor,
+    pub epochs: Arc<StoredEpochs>,
+    /// The last sync of an earlier role. The supervisor numbers its own from 1.
+    pub sync_offset: SyncId,
     pub network: Network,
     pub peers: PeerDirectory,
     /// Present only on a development network.
     pub faults: Option<FaultInjector>,
+    pub fault_settings: Faults,
     pub worker: Worker,
     pub history: History,
     pub drain_requests: DrainRequests,
-}
-
-fn get_validator(supervisor: &mut Supervisor) -> &mut Validator {
-    supervisor.get_validator_mut().expect("the node is a member")
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -83,15 +85,20 @@ impl Driver<'_> {
         let mut context = task::Context::from_waker(&waker);
         // The first poll registers the waker with each channel.
         waker.wake_by_ref();
+        if self.sync_offset > 0 {
+            // The follower has taken the reports of earlier damage.
+            self.handle_input(Input::DamagedHeights(self.node.reader.get_damaged_heights()));
+        }
         let mut is_stopping = false;
         let mut reports = watch_reports(self.node.application.as_deref());
         loop {
             self.advance();
-            if let Some(input) = self.drain_requests.poll_trial(get_validator(&mut self.supervisor)) {
+            let validator = self.supervisor.get_validator();
+            if let Some(input) = validator.and_then(|validator| self.drain_requests.poll_trial(validator)) {
                 self.handle_input(input);
                 continue;
             }
-            if get_validator(&mut self.supervisor).is_shutdown_complete() {
+            if validator.map_or(is_stopping, Validator::is_shutdown_complete) {
                 return Ok(());
             }
             self.network.wait_for_work(self.node.clock.get_wake_instant(self.supervisor.get_deadline_us()));
@@ -110,9 +117,11 @@ impl Driver<'_> {
                     // Only a poll that is pending registers the waker again.
                     waker.wake_by_ref();
                 }
-                if let Some(sync_id) = self.node.log.take_completed_sync()? {
+                if let Some(sync_id) =
+                    self.node.log.take_completed_sync()?.filter(|&id| id > self.sync_offset)
+                {
                     // The vote that waits for it leaves before any message is verified.
-                    self.handle_input(Input::Synced(sync_id));
+                    self.handle_input(Input::Synced(sync_id - self.sync_offset));
                     self.advance();
                 }
                 while let Poll::Ready(Some(report)) = reports.poll_next_unpin(&mut context) {
@@ -122,12 +131,13 @@ impl Driver<'_> {
                 poll_channel(&mut channels.control_commands, &mut context, |command| {
                     self.handle_control_command(command)
                 });
-                let ceremony = &self.node.ceremony;
-                let inputs = [
-                    ceremony.take_update().map(Input::Ceremony),
-                    ceremony.take_next_epoch().map(Input::NextEpoch),
-                ];
-                inputs.into_iter().flatten().for_each(|input| self.handle_input(input));
+                if let Some(update) = self.node.ceremony.take_update() {
+                    self.handle_input(Input::Ceremony(update));
+                }
+                if let Some(next) = self.node.ceremony.take_next_epoch() {
+                    self.admit_peers(Some(next.get_info()));
+                    self.handle_input(Input::NextEpoch(next));
+                }
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }
@@ -158,10 +168,42 @@ impl Driver<'_> {
             self.execute_outputs();
         }
         self.node.log.flush();
-        self.node.nonce_requests.send_replies(|| get_validator(&mut self.supervisor).take_nonce_receipt());
-        let ready_until =
-            self.node.clock.get_instant(get_validator(&mut self.supervisor).get_ready_until_us());
-        self.node.ledger.set_health(get_validator(&mut self.supervisor).get_health(), ready_until);
+        let Some(validator) = self.supervisor.get_validator_mut() else {
+            let health = Health { not_ready_reason: Some(NotReadyReason::Drained), ..Health::default() };
+            return self.node.ledger.set_health(&health, self.node.clock.get_instant(0));
+        };
+        self.node.nonce_requests.send_replies(|| validator.take_nonce_receipt());
+        self.node
+            .ledger
+            .set_health(validator.get_health(), self.node.clock.get_instant(validator.get_ready_until_us()));
+    }
+
+    /// Adapts the network, the API and the fault injector to the supervisor's epoch.
+    pub fn apply_epoch(&mut self) {
+        let (info, genesis) = (self.supervisor.get_epoch_info().clone(), self.node.genesis.clone());
+        let identity = self.supervisor.get_validator().map(|validator| validator.get_identity().clone());
+        if identity.is_none() {
+            let dropped_transactions = self.supervisor.take_orphaned_transactions().len();
+            tracing::warn!(epoch = %info.epoch, dropped_transactions, "this node has left the validator set, and only serves its history");
+        }
+        self.node.ledger.set_validator_index(identity.as_ref().map(|identity| identity.index));
+        self.network
+            .set_settings(EpochSettings::new(&info, Message::get_max_size(info.parameters.max_block_bytes)));
+        self.peers = PeerDirectory::new(&info);
+        self.admit_peers(None);
+        let identity = identity.filter(|_| genesis.development);
+        self.faults =
+            identity.map(|identity| FaultInjector::new((&*genesis).into(), info, identity, rand::random()));
+        self.set_faults(self.fault_settings.clone());
+    }
+
+    /// The addresses of the present epoch take precedence over those of the previous one and of `next`.
+    fn admit_peers(&mut self, next: Option<&Arc<EpochInfo>>) {
+        let current = self.supervisor.get_epoch_info();
+        let previous =
+            (current.epoch > Epoch::ZERO).then(|| self.epochs.read_info(current.epoch - 1)).flatten();
+        let epochs = previous.iter().chain(next).chain([current]);
+        self.network.set_peers(&Vec::from_iter(epochs.flat_map(|info| PeerInfo::list_members(info))));
     }
 
     fn handle_input(&mut self, input: Input<PeerId>) {
@@ -205,10 +247,12 @@ impl Driver<'_> {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Submit { id, transaction, client, reply } => {
-                let _ = reply.send(get_validator(&mut self.supervisor).submit(id, transaction, client));
+                let validator = self.supervisor.get_validator_mut().ok_or(Refusal::Syncing);
+                let _ = reply.send(validator.and_then(|validator| validator.submit(id, transaction, client)));
             }
             Command::RelayNonce { nonce, reply } => {
-                get_validator(&mut self.supervisor).relay_nonce(nonce, self.node.clock.read());
+                let Some(validator) = self.supervisor.get_validator_mut() else { return };
+                validator.relay_nonce(nonce, self.node.clock.read());
                 self.node.nonce_requests.insert(nonce, reply, &self.node.ledger.get_epoch_info().parameters);
             }
             Command::Evict(id) => self.handle_input(Input::Evict(id)),
@@ -222,6 +266,7 @@ impl Driver<'_> {
     }
 
     pub fn set_faults(&mut self, faults: Faults) {
+        self.fault_settings = faults.clone();
         self.node.set_clock_offset_us(faults.clock_offset_us);
         let blocked_peers = self.peers.list_ids(faults.blocked_peers.iter().copied().map(ValidatorIndex));
         self.network.set_faults(&blocked_peers, faults.delay_ms);
@@ -231,8 +276,10 @@ impl Driver<'_> {
     }
 
     fn get_diagnostics(&mut self) -> Diagnostics {
-        let (mut diagnostics, network) =
-            (get_validator(&mut self.supervisor).get_diagnostics(), self.network.get_statistics());
+        let (mut diagnostics, network) = (
+            self.supervisor.get_validator().map(Validator::get_diagnostics).unwrap_or_default(),
+            self.network.get_statistics(),
+        );
         let statistics = &mut diagnostics.statistics;
         statistics.connections = network.connections;
         statistics.handshakes = network.handshakes;
@@ -281,17 +328,22 @@ impl Driver<'_> {
                 }
                 Output::Loopback(bytes) => self.supervisor.handle_loopback(bytes, self.node.clock.read()),
                 Output::Append(record) => self.node.log.append(record),
-                Output::Sync(sync_id) => self.node.log.request_sync(sync_id),
+                Output::Sync(sync_id) => self.node.log.request_sync(sync_id + self.sync_offset),
                 Output::Job(job) => {
-                    self.worker.submit(job, get_validator(&mut self.supervisor).get_identity().scheme.clone())
+                    let validator = self.supervisor.get_validator().expect("only a member has jobs");
+                    self.worker.submit(job, validator.get_identity().scheme.clone())
                 }
                 Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
                     self.history.request_blocks(recipient, epoch, from_height, block_count);
                 }
                 Output::Peers(peers) => self.network.set_persistent_peers(&peers),
-                Output::EpochEntered(_) => unreachable!("the protocol is told of no change"),
+                Output::EpochEntered(start) => {
+                    self.node.ledger.publish_epoch(start);
+                    self.apply_epoch();
+                }
                 Output::Preliminary { block, aggregate } => {
-                    let health = get_validator(&mut self.supervisor).get_health();
+                    let health =
+                        self.supervisor.get_validator().expect("only a member has blocks").get_health();
                     self.node.ceremony.publish_block(&block, NodeCondition::from(health));
                     self.node.ledger.publish_preliminary(block, aggregate)
                 }

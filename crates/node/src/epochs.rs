@@ -2,26 +2,73 @@
 
 use std::sync::Arc;
 
+use tiercert_config::Keys;
+use tiercert_crypto::{BlsScheme, Claim, Verifier};
 use tiercert_protocol::{EpochSource, FullProof, NodeIdentity};
 use tiercert_storage::Reader;
-use tiercert_types::{Epoch, EpochInfo, EpochStart};
+use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId};
 
-/// The node has keys only for the genesis, and tells the protocol of no change. So no epoch ends.
+use crate::ceremony::CeremonyThread;
+
 pub struct StoredEpochs {
-    pub identity: NodeIdentity,
+    pub genesis: Arc<Genesis>,
     pub reader: Reader,
+    pub keys: Keys,
+    pub ceremony: CeremonyThread,
+}
+
+impl StoredEpochs {
+    pub fn read_info(&self, epoch: Epoch) -> Option<Arc<EpochInfo>> {
+        match epoch {
+            Epoch::ZERO => Some(Arc::new((&*self.genesis).into())),
+            _ => Some(self.read_start(epoch)?.info.clone()),
+        }
+    }
 }
 
 impl EpochSource for StoredEpochs {
     fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
-        (info.epoch == Epoch::ZERO).then(|| self.identity.clone())
+        let Keys { vote_secret, transport_secret } = &self.keys;
+        let index = info.find_index(PeerId(transport_secret.get_public_key()))?;
+        let (epoch, share) = (info.epoch, self.ceremony.wait_for_share(info));
+        if share.is_none() {
+            tracing::warn!(%epoch, "this validator has no threshold share, so it adds to no full certificate");
+        }
+        BlsScheme::new(
+            self.genesis.chain_id,
+            info.clone(),
+            index,
+            vote_secret.clone(),
+            share,
+            transport_secret,
+        )
+        .inspect_err(|error| tracing::error!(%epoch, "this node cannot be a validator: {error}"))
+        .ok()
+        .map(|scheme| NodeIdentity { index, scheme: Arc::new(scheme) })
     }
 
     fn read_start(&self, epoch: Epoch) -> Option<Arc<EpochStart>> {
         self.reader.read_epoch_start(epoch).ok().flatten().map(Arc::new)
     }
 
-    fn verify_proof(&self, _: Epoch, _: &FullProof) -> Option<bool> {
-        None
+    fn verify_proof(
+        &self,
+        epoch: Epoch,
+        FullProof { preliminary, full, block_id }: &FullProof,
+    ) -> Option<bool> {
+        let (verifier, first_height) = match epoch {
+            Epoch::ZERO => (Verifier::new(&self.genesis), Height(1)),
+            _ => self.read_start(epoch).map(|start| {
+                (Verifier::from_epoch_start(self.genesis.chain_id, &start), start.get_first_height())
+            })?,
+        };
+        let (heights, statement) =
+            (first_height..self.read_start(epoch + 1)?.get_first_height(), block_id.to_statement());
+        let claims = [Claim::Aggregate(&statement, preliminary), Claim::Group(&statement, &full.signature)];
+        Some(
+            heights.contains(&block_id.height)
+                && preliminary.signers.count() >= self.read_info(epoch)?.get_threshold()
+                && verifier.ok()?.verify_epoch_claims(epoch, &claims),
+        )
     }
 }

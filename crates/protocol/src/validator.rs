@@ -585,6 +585,7 @@ impl Validator {
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);
                 }
+                Permit::Share(_) if !self.node.scheme.has_share() => {}
                 Permit::Share(permit) => self.threshold.cast_share(permit),
             }
         }

@@ -1,8 +1,12 @@
 //! `epoch propose`, `approve` and `status`, and the key ceremony on real processes.
 
-use tiercert_dkg::{CeremonyStatus, Step};
+use std::fs;
 
-use crate::support::{TestCluster, wait_for};
+use tiercert_devnet::PortRange;
+use tiercert_dkg::{CeremonyStatus, Step};
+use tiercert_types::{GenesisValidator, State};
+
+use crate::support::{TestCluster, wait_for, wait_for_status};
 
 fn format_connection(cluster: &TestCluster) -> String {
     format!("--genesis genesis.json --endpoint {}", cluster.get_api_url(0))
@@ -58,4 +62,65 @@ fn approvals_outlast_a_restart_and_a_stalled_ceremony_names_the_absent_validator
     let text = cluster.workspace.run(&format!("epoch status {connection}"));
     assert!(text.contains("lacks at least 1 of its attestations.\nWaiting for validator 3 at "), "{text}");
     cluster.save_transaction(0, "during the change");
+}
+
+#[test]
+fn joiner_behind_a_follower_votes_and_leaves_and_a_lost_share_is_derived_again() {
+    let (mut cluster, ports) = (TestCluster::start(4), PortRange::reserve(3, None).unwrap());
+    let [relay_address, joiner_address, peer_address] =
+        [0, 1, 2].map(|index| format!("127.0.0.1:{}", ports.get_port(index)));
+    let workspace = &cluster.workspace;
+    workspace.run(&format!("keygen --dir joiner --region 0 --address {peer_address}"));
+    let start_follower = |name: &str, address: &str, upstream: String| {
+        workspace.run(&format!(
+            "init --dir {name} --genesis genesis.json --api-address {address} --upstream {upstream}"
+        ));
+        workspace.spawn(&format!("node --config {name}/config.toml"))
+    };
+    let _followers = [
+        start_follower("relay", &relay_address, cluster.get_api_url(1)),
+        start_follower("joiner", &joiner_address, format!("http://{relay_address}")),
+    ];
+    let format_entry = |entry: &GenesisValidator| {
+        let GenesisValidator { region, address, vote_key, .. } = entry;
+        let keys = format!("vote_key = '{vote_key}'\ntransport_key = '{}'", entry.transport_key.unwrap());
+        format!("[[validators]]\nregion = '{region}'\naddress = '{address}'\n{keys}\n")
+    };
+    fs::write(
+        workspace.get_path("present.toml"),
+        String::from_iter(cluster.get_genesis().validators.iter().map(format_entry)),
+    )
+    .unwrap();
+    let connection = format_connection(&cluster);
+    workspace.run(&format!(
+        "epoch propose --roster present.toml joiner/roster-entry.toml --out change.json {connection}"
+    ));
+    (0..3).for_each(|index| drop(workspace.run(&format_approval(&cluster, "change.json", index))));
+    wait_for_change(&cluster, |status| status.epoch.0 == 1);
+    cluster.workspace.run(&format!("submit --text payment --level saved {connection}"));
+
+    cluster.processes.kill(&[0, 1, 2, 3]);
+    let entries = fs::read_dir(&cluster.processes.get_layout().validators[&0].data_dir).unwrap();
+    let is_derived = |path: &std::path::PathBuf| {
+        path.extension().is_some_and(|name| name == "share" || name == "checkpoint")
+    };
+    assert!(
+        entries.map(|entry| entry.unwrap().path()).filter(is_derived).flat_map(fs::remove_file).count() >= 2
+    );
+    // Without validator 3, each full certificate needs the shares of validator 0 and of the joiner.
+    cluster.restart(&[0, 1, 2]);
+    wait_for_status(&cluster.get_api_url(0), |status| status.state == State::Ready);
+    cluster.workspace.run(&format!("submit --text payment --level saved {connection}"));
+
+    cluster.restart(&[3]);
+    let summary =
+        cluster.workspace.run(&format!("epoch propose --roster present.toml --out next.json {connection}"));
+    assert!(summary.contains("ends epoch 1 (sequence 1).\nValidators: 5 -> 4"), "{summary}");
+    wait_for_status(&cluster.get_api_url(3), |status| status.state == State::Ready);
+    (0..4).for_each(|index| drop(cluster.workspace.run(&format_approval(&cluster, "next.json", index))));
+    wait_for_change(&cluster, |status| status.epoch.0 == 2);
+    cluster.workspace.run(&format!("submit --text payment --level saved {connection}"));
+    wait_for_status(&format!("http://{joiner_address}"), |status| {
+        status.state != State::Ready && !status.voting
+    });
 }

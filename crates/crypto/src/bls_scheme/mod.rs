@@ -83,7 +83,7 @@ impl BlsScheme {
         info: Arc<EpochInfo>,
         index: ValidatorIndex,
         vote_secret: VoteSecret,
-        share_secret: ShareSecret,
+        share_secret: impl Into<Option<ShareSecret>>,
         transport_secret: &TransportSecret,
     ) -> Result<Self, Error> {
         let vote_keys = info.members.iter().map(|member| member.vote_key).collect();
@@ -91,10 +91,14 @@ impl BlsScheme {
         check_validator_fields(&info).map_err(Error::InvalidGenesis)?;
         let (index, validator_count) = (index.as_usize(), info.members.len());
         let member = info.members.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
+        let share_secret = share_secret.into();
         for (field, is_matching) in [
             ("vote_key", member.vote_key == vote_secret.get_public_key()),
             ("transport_key", member.transport_key == transport_secret.get_public_key()),
-            ("share_keys", member.share_keys == share_secret.get_public_keys()),
+            (
+                "share_keys",
+                share_secret.as_ref().is_none_or(|share| member.share_keys == share.get_public_keys()),
+            ),
         ] {
             if !is_matching {
                 return Err(Error::SecretMismatch { field, index });
@@ -108,7 +112,7 @@ impl BlsScheme {
             keys,
             interpolator: OnceLock::new(),
             vote_secret,
-            share_secret,
+            share_secret: share_secret.unwrap_or(ShareSecret(Vec::new())),
             transport_key_pair: transport_secret.to_key_pair(),
         })
     }
@@ -221,6 +225,10 @@ impl BlsScheme {
 impl Scheme for BlsScheme {
     fn sign_vote(&self, statement: &Statement) -> Signature {
         self.vote_secret.0.sign_point(&self.hash_statement(Domain::Vote, statement))
+    }
+
+    fn has_share(&self) -> bool {
+        !self.share_secret.0.is_empty()
     }
 
     fn sign_share(&self, statement: &Statement) -> Share {

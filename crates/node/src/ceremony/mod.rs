@@ -65,7 +65,6 @@ impl CeremonyThread {
     /// Returns this node's share in the epoch `info`, whose preceding blocks must be stored or published.
     ///
     /// If the share is not derived yet, this waits for the thread, unless that lacks a block or its disk fails.
-    #[expect(dead_code, reason = "the node enters no later epoch yet")]
     pub fn wait_for_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
         self.files.read_share(info).or_else(|| {
             let mut state = self.mailbox.state.lock();

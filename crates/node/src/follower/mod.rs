@@ -65,6 +65,7 @@ pub fn run_follower(
         nonce_answers: FuturesUnordered::new(),
         forwards: FuturesUnordered::new(),
         chunk_sender: ChunkSender::default(),
+        own_id,
     };
     let result = runtime.block_on(driver.run(channels));
     // A name resolution in progress must not delay the exit.
@@ -81,6 +82,7 @@ struct Driver<'a> {
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwards: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     chunk_sender: ChunkSender,
+    own_id: Option<PeerId>,
 }
 
 impl Driver<'_> {
@@ -146,6 +148,13 @@ impl Driver<'_> {
             self.execute_output(output);
         }
         let Self { node, follower, .. } = self;
+        // A block of an epoch without this node covers its nonce, so no earlier process has voted in a later epoch.
+        if (node.log.get_state().is_lost || node.log.get_state().is_copy)
+            && follower.get_first_covered_epoch().is_some()
+            && self.own_id.is_some_and(|id| follower.get_epoch_info().find_index(id).is_none())
+        {
+            node.log.append(Record::Floor(tiercert_types::View::ZERO));
+        }
         node.log.flush();
         node.nonce_requests.send_replies(|| follower.take_nonce_receipt());
         let health = Health { not_ready_reason: follower.get_not_ready_reason(), ..Health::default() };

@@ -18,7 +18,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "02fe603ac3af99fb35e942c6793c3e9c8e39d01717a732091c9f29c61be181bf"),
+    (5, "9be34f4236e9d7e304a320515787f7048f8b53e0fe014336544862298dcbd218"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
