@@ -46,4 +46,3 @@ These runs precede the commit gate. They charge no time for CPU work or connecti
 - The exhaustive models do not cover the handover or the skipped survey, and those rules have no mutants.
 - Close votes bypass the commit gate and the proposer's confirmation. So over one-way links, P5 is not shown for a last block that only close votes finalize.
 - A new instance opens its connections only at the entry, and starts with new timing samples and a small block size.
-- `live-change.patch` connects the ceremony and the boundary to the node. With it, a leaver drops the transactions that it has accepted, and keeps its keys.
