@@ -27,8 +27,10 @@ A new endpoint now first serves a single block, which has a probe. Rust also lea
 It now stays if at most half of the batch is refused, and their number times the batch's duration is within the probe delay. Those blocks then fail over only at their second refusal.
 The first condition alone was rejected on paper: eight serial requests of 300 ms would follow each batch. Test: `a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch`.
 
-**Open.** A reader that is 85 blocks behind stays at an endpoint that takes 440 ms for each body, and is 78 behind after 30 s. Half an interval as the limit was rejected on paper:
-every endpoint 150 ms away takes 304 ms, so the changes would never end. The test "a reader that is far behind leaves an endpoint that barely exceeds the chain's rate" is expected to fail.
+**A reader that is far behind.** One that was 85 blocks behind stayed at an endpoint that took 440 ms for each body, and was 78 behind after 30 s. Half an interval as the limit was rejected on paper:
+every endpoint 150 ms away takes 304 ms, so the changes would never end.
+After eight such downloads, the next block is now requested from two endpoints, and the faster one stays. The new connection is cold, so it wins only if its endpoint is clearly faster,
+and a lost race costs at most one more body. The test "a reader that is far behind leaves an endpoint that barely exceeds the chain's rate" covers it with mock endpoints.
 
 **Tests.** `a_frozen_endpoint_gets_no_batch_after_a_slow_one_is_left`, `an_endpoint_that_fails_in_a_batch_is_left`, `downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first` and `a_batch_gets_more_time_after_a_timeout`. In `clients/typescript/test/outcome.test.ts`,
 "the search leaves an endpoint that sends blocks slowly" and those after it.

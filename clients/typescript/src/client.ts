@@ -173,15 +173,14 @@ export class Client {
 
   /** Returns the transactions of a block that the caller has obtained from this client or verified itself. */
   async getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
-    const { endpoints, timing } = this.#reader;
+    const { endpoints } = this.#reader;
     const progress = new Progress();
-    const { value, endpoint } = await endpoints.retryAny(
+    const { value, endpoint } = await endpoints.retryDownload(
       async (endpoint, signal) => ({
         startMs: performance.now(),
         transactions: await this.#reader.fetchTransactions(endpoint, header, { signal, progress }),
       }),
       timeoutMs,
-      { hedgeMs: timing.downloadHedgeMs, isPermanent: (errors) => errors.every(isPruned) },
     );
     endpoints.recordDownload(endpoint, value.startMs);
     return { value: value.transactions, endpoint };

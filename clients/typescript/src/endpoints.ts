@@ -1,8 +1,9 @@
 // A list of endpoints, and the failover rule of single requests.
 
-import { Attempt, sleep, TimeoutError } from "./attempt.js";
+import { Attempt, rejectOnAbort, sleep, TimeoutError } from "./attempt.js";
 import { ApiError, Endpoint, getErrorCode } from "./http.js";
 import { Liveness } from "./liveness.js";
+import { RaceSchedule } from "./race.js";
 import type { Timing } from "./timing.js";
 
 export const RETRY_DELAY_MS = 200;
@@ -81,6 +82,7 @@ export class Endpoints {
   readonly #list: Endpoint[];
   readonly #timing: Timing;
   readonly #onFailover: FailoverListener | undefined;
+  readonly #raceSchedule = new RaceSchedule();
   #preferredIndex = 0;
   /** By how much the latest downloads together have exceeded `maxDownloadMs` each. */
   #downloadLagMs = 0;
@@ -126,6 +128,7 @@ export class Endpoints {
   recordDownload(url: string, startMs: number): void {
     if (this.getPreferred().url !== url) return;
     const { maxDownloadMs } = this.#timing;
+    this.#raceSchedule.recordDownload(performance.now() - startMs, maxDownloadMs);
     this.#downloadLagMs = Math.max(0, this.#downloadLagMs + performance.now() - startMs - maxDownloadMs);
     if (this.#downloadLagMs <= this.#toleratedIntervalCount * maxDownloadMs) return;
     this.#downloadLagMs = 0;
@@ -230,11 +233,33 @@ export class Endpoints {
     throw combineErrors(errors);
   }
 
+  /** Like `retryAny`. After a series of slow downloads, another endpoint gets the request too, and the faster one wins. */
+  async retryDownload<T>(
+    request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
+    timeoutMs: number | undefined,
+  ): Promise<Served<T>> {
+    const [race, other] = [new Attempt(undefined), this.#raceSchedule.startRace(this.listInOrder().slice(1))];
+    const { signal } = race;
+    const regular = this.retryAny(request, timeoutMs, {
+      hedgeMs: this.#timing.downloadHedgeMs,
+      isPermanent: (errors) => errors.every(isPruned),
+      signal,
+    });
+    if (!other) return regular;
+    const changeEndpoint = (value: T) => {
+      this.#preferredIndex = this.#list.indexOf(other);
+      this.#raceSchedule.recordChange();
+      return { value, endpoint: other.url };
+    };
+    const competitor = rejectOnAbort(request(other, signal), signal).then(changeEndpoint, () => regular);
+    return Promise.race([regular, competitor]).finally(() => race.close());
+  }
+
   /** Like `requestAny` with retries. Without `timeoutMs`, an attempt that makes progress is never aborted. */
   retryAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
     timeoutMs: number | undefined,
-    options: Pick<RequestOptions, "isPermanent" | "hedgeMs">,
+    options: Pick<RequestOptions, "isPermanent" | "hedgeMs" | "signal">,
   ): Promise<Served<T>> {
     const retryMs = timeoutMs ?? this.#timing.operationTimeoutMs;
     return this.requestAny(request, { ...options, retryMs, timeoutMs });

@@ -90,13 +90,26 @@ test("the search sends no batch to a frozen endpoint after it leaves a slow one"
   assert(blockCount < 10, `the frozen endpoint got ${blockCount} requests for blocks`);
 });
 
-test("a reader that is far behind leaves an endpoint that barely exceeds the chain's rate", {
-  todo: true,
-}, async (context) => {
+test("a reader that is far behind leaves an endpoint that barely exceeds the chain's rate", async (context) => {
   const validators = [createDelayedValidator(() => 400), new MockValidator(chain)];
   const { client, endpoints } = await connect(context, validators, { probeDelayMs: 500 });
   for (let height = 1; height <= 15; height++) await client.getTransactions(chain.getFinality(height));
   assert.equal((await client.getTransactions(chain.getFinality(16))).endpoint, endpoints[1]);
+});
+
+test("a race with a silent endpoint costs one request, and no change", async (context) => {
+  let requestCount = 0;
+  const handlers = [createDelayedValidator(() => 600).handler, () => void requestCount++];
+  const { client, endpoints } = await startEndpoints(
+    context,
+    handlers,
+    { probeDelayMs: 1150 },
+    chain.genesis,
+  );
+  for (let height = 1; height <= 10; height++) {
+    assert.equal((await client.getTransactions(chain.getFinality(height))).endpoint, endpoints[0]);
+  }
+  assert.equal(requestCount, 1);
 });
 
 test("consecutive downloads use one connection", async (context) => {

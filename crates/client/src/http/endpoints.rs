@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     EndpointError, Error, Failure, Options,
+    race::RaceSchedule,
     timing::Timing,
     transport::{Endpoint, Pools, fetch_json, fetch_large_json},
 };
@@ -83,6 +84,7 @@ pub struct Endpoints {
     pub(super) pools: Arc<Pools>,
     download_lag: Arc<Mutex<DownloadLag>>,
     pub(super) chain_id: Option<Hash>,
+    pub(super) race_schedule: Arc<Mutex<RaceSchedule>>,
 }
 
 impl Endpoints {
@@ -113,6 +115,7 @@ impl Endpoints {
             proof_latency: Arc::default(),
             pools,
             download_lag: Arc::default(),
+            race_schedule: Arc::default(),
             chain_id: None,
         })
     }
@@ -131,6 +134,7 @@ impl Endpoints {
         block_interval: Duration,
     ) {
         let (interval, mut lag) = (block_interval.max(self.get_probe_delay()), self.download_lag.lock());
+        self.race_schedule.lock().record_download(duration, interval);
         lag.duration = lag.duration.saturating_add(duration).saturating_sub(interval);
         if lag.duration > interval.saturating_mul(lag.tolerated_interval_count) {
             let tolerated_interval_count = MAX_TOLERATED_INTERVALS.min(lag.tolerated_interval_count + 2);

@@ -15,6 +15,7 @@ mod lag;
 mod liveness;
 mod options;
 mod outcome;
+mod race;
 mod redaction;
 mod replication;
 mod submit;

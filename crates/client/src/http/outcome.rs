@@ -4,6 +4,7 @@
 //! strictly increase. So the blocks of that window, and one later header, decide. A 404 decides nothing.
 
 use std::{
+    collections::HashMap,
     pin::pin,
     sync::atomic::{AtomicUsize, Ordering},
     time::Duration,
@@ -34,6 +35,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 2 << 20;
 /// Each timeout of a batch doubles the next one, up to this factor.
 const MAX_BATCH_TIMEOUT_FACTOR: u32 = 4;
+/// The refused blocks of a batch are requested again in this many smaller batches, since the next endpoint may be slow.
+const MAX_REPEAT_ROUND_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -251,10 +254,12 @@ impl Client {
         let (mut height, mut expected_hash, mut batch_length) =
             (last_header.height, last_header.compute_hash(), 1);
         let (mut timeout_factor, mut serving_index) = (1, None);
+        let mut batch_limits = HashMap::new();
         while height >= 1 {
             let (start, batch_timeout) =
                 (Instant::now(), self.get_grace_period().saturating_mul(timeout_factor));
-            let candidates = self.prefetch_blocks(height, batch_length, batch_timeout).await;
+            let candidates =
+                self.prefetch_blocks(height, batch_length, batch_timeout, &mut batch_limits).await;
             // A timeout closes the connections, so with the same timeout every batch would end in TCP slow start.
             if batch_length > 1 && start.elapsed() >= batch_timeout {
                 timeout_factor = MAX_BATCH_TIMEOUT_FACTOR.min(2 * timeout_factor);
@@ -317,31 +322,49 @@ impl Client {
 
     /// Asks the preferred endpoint for `block_count` blocks from `height` downwards, unauthenticated. They share
     /// the size limit of one block. The caller requests each that is `None` by itself, with failover.
+    ///
+    /// `batch_limits` holds, by index, how many blocks an endpoint has served of a batch that it mostly refused.
     async fn prefetch_blocks(
         &self,
         height: Height,
         block_count: usize,
         batch_timeout: Duration,
+        batch_limits: &mut HashMap<usize, usize>,
     ) -> Vec<Option<VerifiedBlock>> {
+        let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
+        let block_count = batch_limits.get(&index).map_or(block_count, |&limit| block_count.min(limit));
         if block_count == 1 {
             return vec![None];
         }
-        let index = self.endpoints.preferred_index.load(Ordering::Relaxed);
         let start = Instant::now();
-        let results = join_all((1..=height).rev().take(block_count).map(|height| async move {
+        let fetch_block = |height| async move {
             let total_bytes = &AtomicUsize::new(0);
             let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES / block_count, total_bytes);
-            timeout(batch_timeout, block).await.unwrap_or(Err(Failure::Timeout))
-        }))
-        .await;
+            timeout(batch_timeout.saturating_sub(start.elapsed()), block)
+                .await
+                .unwrap_or(Err(Failure::Timeout))
+        };
+        let heights = (1..=height).rev().take(block_count);
+        let mut results = join_all(heights.clone().map(fetch_block)).await;
         let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
         self.endpoints.record_download(index, start.elapsed(), interval);
-        // The next endpoint may be slow, so a few refused blocks are requested here again, if that is likely to be fast.
-        let failures = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
-        let should_stay = failures.iter().all(|failure| matches!(failure, Failure::Refused { .. }))
-            && failures.len() * 2 <= block_count
-            && start.elapsed() * failures.len() as u32 <= self.endpoints.get_probe_delay();
-        if start.elapsed() < batch_timeout && !should_stay {
+        let served_count = results.iter().flatten().count();
+        let mut refusals = Vec::from_iter(
+            heights.zip(&mut results).filter(|(_, result)| matches!(result, Err(Failure::Refused { .. }))),
+        );
+        if served_count > 0 && !refusals.is_empty() {
+            if refusals.len() > MAX_REPEAT_ROUND_COUNT * served_count {
+                batch_limits.insert(index, served_count);
+            }
+            for round in refusals.chunks_mut(served_count).take(MAX_REPEAT_ROUND_COUNT) {
+                let answers =
+                    join_all(Vec::from_iter(round.iter().map(|(height, _)| fetch_block(*height)))).await;
+                for ((_, result), answer) in round.iter_mut().zip(answers) {
+                    **result = answer;
+                }
+            }
+        }
+        if start.elapsed() < batch_timeout && results.iter().any(Result::is_err) {
             self.endpoints.preferred_index.store((index + 1) % self.endpoints.get_count(), Ordering::Relaxed);
         }
         results.into_iter().map(Result::ok).collect()

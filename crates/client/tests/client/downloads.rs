@@ -106,3 +106,19 @@ async fn downloads_stay_at_an_endpoint_whose_connection_is_slow_only_at_first() 
 async fn downloads_leave_each_endpoint_that_stays_slow() {
     assert_eq!(list_download_endpoints(|index, _| [1200, 2100, 0, 0][index]).await[3], 2);
 }
+
+#[tokio::test]
+async fn an_endpoint_that_barely_exceeds_the_rate_of_the_chain_is_left_only_for_a_faster_one() {
+    let chain = &build_empty_chain().edit_genesis(|genesis| genesis.block_interval_ms = 1500);
+    let read_blocks = |other| async move {
+        let behaviors = [Behavior::DelayingBlocks(Duration::from_millis(800)), other];
+        let options = Options { probe_delay: Duration::from_millis(1500), ..get_options() };
+        let (client, [_first, second]) = crate::start_endpoints(chain, behaviors, options);
+        let mut last_index = 0;
+        for _ in 0..10 {
+            last_index = client.get_block(&chain.get_finality(1, Level::Full)).await.unwrap().endpoint_index;
+        }
+        (last_index, second.state.requests.lock().len())
+    };
+    assert_eq!(tokio::join!(read_blocks(Behavior::Honest), read_blocks(Behavior::Silent)), ((1, 2), (0, 1)));
+}

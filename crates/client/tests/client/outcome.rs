@@ -280,9 +280,8 @@ async fn a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch() {
     }
 }
 
-/// A known issue: `journal/bug-outcome-search-leaves-fast-endpoint.md`. The first endpoint refuses 10 of 16 blocks once.
+/// The first endpoint refuses 10 of 16 blocks once.
 #[tokio::test]
-#[should_panic(expected = "the search waited for the slow endpoint")]
 async fn a_fast_endpoint_that_refuses_part_of_a_batch_is_not_left_for_a_slow_one() {
     let block_delay = Duration::from_millis(1500);
     let behaviors = [Behavior::Overloaded, Behavior::DelayingBlocks(block_delay)];
