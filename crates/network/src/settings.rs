@@ -14,9 +14,10 @@ const PARAMETER_NAMES: [&str; PARAMETER_COUNT] = [
     "stripe_bytes",
     "global_merge",
     "max_delay_ms",
+    "data_path",
     "the digest of the initial hosts",
 ];
-pub const PARAMETER_COUNT: usize = 8;
+pub const PARAMETER_COUNT: usize = 9;
 
 /// What a process announces on each connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +62,7 @@ impl EpochSettings {
             parameters.stripe_bytes as u64,
             parameters.global_merge.into(),
             parameters.max_delay_ms,
+            parameters.data_path as u64,
             compute_host_digest(info),
         ];
         Self {

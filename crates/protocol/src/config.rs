@@ -5,15 +5,11 @@ use std::sync::Arc;
 use tiercert_consensus::{Schedule, SlotSchedule};
 use tiercert_types::{Epoch, EpochInfo, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
 
-use crate::{
-    identity::{ChainIdentity, DataPath},
-    topology::Topology,
-};
+use crate::{identity::ChainIdentity, topology::Topology};
 
 pub struct Config {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
-    pub data_path: DataPath,
     pub initial_app_height: Option<u64>,
     pub epoch: Epoch,
     pub validator_count: usize,
@@ -37,7 +33,6 @@ impl Config {
             chain_id: chain.chain_id,
             slots: chain.slots,
             initial_app_height: chain.initial_app_height,
-            data_path: chain.data_path,
             epoch: validators.epoch,
             validator_count: validators.members.len(),
             threshold: validators.get_threshold(),
@@ -103,12 +98,7 @@ impl Config {
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
         Arc::new(Self::new(
-            ChainIdentity {
-                chain_id: Hash::default(),
-                slots,
-                initial_app_height: None,
-                data_path: DataPath::default(),
-            },
+            ChainIdentity { chain_id: Hash::default(), slots, initial_app_height: None },
             &validators,
             ValidatorIndex(0),
         ))

@@ -8,23 +8,6 @@ use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Hash, ValidatorIndex
 
 use crate::message::FullProof;
 
-/// How transactions reach the voters. All validators of a chain must use the same one, so only the simulator selects
-/// another than the default. `journal/data-path-designs.md` compares them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum DataPath {
-    /// The proposer sends the whole body, whose size follows estimates of the links and disks.
-    #[default]
-    Estimates,
-    /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
-    /// behind one slow link or disk. It is off because it refuses loads that fit, and serves only as the competitor of
-    /// `Lanes`: delete it when those become the default.
-    Feedback,
-    /// Each region sends batches ahead of the block, as fast as a quorum acknowledges them. That doubles the payload
-    /// of a limited link, and keeps the order of each client. It is off because it costs more CPU and misses limits of the
-    /// simulator's tests. Turn it on once they pass with `DATA_PATH=lanes`.
-    Lanes,
-}
-
 /// What stays the same in every epoch.
 #[derive(Clone, Copy, Debug)]
 pub struct ChainIdentity {
@@ -32,7 +15,6 @@ pub struct ChainIdentity {
     pub slots: SlotSchedule,
     /// `None` on a chain without an application.
     pub initial_app_height: Option<u64>,
-    pub data_path: DataPath,
 }
 
 /// This node as a member of one epoch.
@@ -60,6 +42,6 @@ impl From<&Genesis> for ChainIdentity {
         let slots =
             SlotSchedule { origin_ms: genesis.genesis_time_ms, interval_ms: genesis.block_interval_ms };
         let initial_app_height = genesis.application.as_ref().map(|application| application.initial_height);
-        Self { chain_id: genesis.chain_id, slots, initial_app_height, data_path: DataPath::default() }
+        Self { chain_id: genesis.chain_id, slots, initial_app_height }
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES, MAX_UNCERTIFIED_COUNT,
-    ValidatorIndex,
+    Aggregate, Bitmap, Block, Certificate, DataPath, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_UNCERTIFIED_COUNT, ValidatorIndex,
 };
 
 use crate::{
@@ -18,7 +18,6 @@ use crate::{
     chain::Chain,
     config::Config,
     data::{Proposals, is_scheduled},
-    identity::DataPath,
     keys::Verifier,
     message::{
         BlockParts, FullProof, Hop, MAX_OVERHEAD_BYTES, Message, Proposal, RecoveryResponse, Route,
@@ -344,7 +343,7 @@ impl Ingress<'_> {
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             // The lanes verify a batch, once they know that it is needed.
             Message::Lane(message) => {
-                require(self.config.data_path == DataPath::Lanes, Unneeded)?;
+                require(self.config.parameters.data_path == DataPath::Lanes, Unneeded)?;
                 Message::Lane(message)
             }
             Message::SpaceClaim => Message::SpaceClaim,

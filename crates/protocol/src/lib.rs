@@ -53,7 +53,7 @@ mod traces;
 mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
-pub use identity::{ChainIdentity, DataPath, EpochSource, NodeIdentity};
+pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{ApplicationReport, CeremonyUpdate, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{

@@ -6,10 +6,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
-use tiercert_protocol::DataPath;
 use tiercert_types::{
-    Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisApplication, GenesisValidator,
-    Hash, Parameters, PeerId, Statement, ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, DataPath, Epoch, EpochInfo, FullCertificate, Genesis, GenesisApplication,
+    GenesisValidator, Hash, Parameters, PeerId, Statement, ValidatorIndex, get_threshold,
 };
 
 use crate::{NodeId, Property, mock::MockScheme};
@@ -38,7 +37,6 @@ pub struct Config {
     /// The one-way delay between each pair of regions.
     pub delays_ms: Vec<Vec<u64>>,
     pub parameters: Parameters,
-    pub data_path: DataPath,
     pub block_interval_ms: u64,
     pub share_width: usize,
     /// If set, every process has an application, whose first block has this `app_height`.
@@ -82,8 +80,7 @@ impl Config {
             regions: (0..validator_count).map(|index| index * 3 / validator_count).collect(),
             joiner_count: 0,
             delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
-            parameters: Parameters::default(),
-            data_path: read_default_data_path(),
+            parameters: Parameters { data_path: read_default_data_path(), ..Parameters::default() },
             block_interval_ms: 500,
             share_width: 1,
             initial_app_height: None,

@@ -8,9 +8,7 @@ use std::{
 use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{
-    BlockId, ChainIdentity, Input, Message, NodeIdentity, Setup, Start, Supervisor, Time, Validator,
-};
+use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Start, Supervisor, Time, Validator};
 use tiercert_types::{
     Aggregate, Bitmap, Block, ClientId, EpochInfo, FinalBlock, Genesis, GenesisValidator, Hash, Height,
     Level, Parameters, Record, Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
@@ -94,7 +92,7 @@ impl Simulation {
             heap.measure(|| Arc::new(RwLock::new(disk.build_transaction_index(&self.genesis))));
         let supervisor = heap.measure(|| {
             let setup = Setup {
-                chain: ChainIdentity { data_path: self.config.data_path, ..(&*self.genesis).into() },
+                chain: (&*self.genesis).into(),
                 info,
                 epochs: Arc::new(NodeEpochs {
                     peer_id,

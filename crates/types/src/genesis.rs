@@ -110,6 +110,26 @@ impl GenesisValidator {
     }
 }
 
+/// How transactions reach the voters. `journal/data-path-designs.md` compares the choices.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum DataPath {
+    /// The proposer sends the whole body, whose size follows estimates of the links and disks.
+    #[default]
+    Estimates,
+    /// Each region sends batches ahead of the block, as fast as a quorum acknowledges them. That doubles the payload
+    /// of a limited link, and keeps the order of each client. It is off because it costs more CPU, and misses limits of
+    /// the simulator's tests with slow links and faulty relays. Turn it on for more than 10,000 transactions a second
+    /// among at most 120 validators.
+    Lanes,
+    /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
+    /// behind one slow link or disk. It is off because it refuses loads that fit. Turn it on only to compare it with `Lanes`.
+    Feedback,
+}
+
 /// Protocol settings on which all validators agree. None of them affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -130,6 +150,7 @@ pub struct Parameters {
     pub global_merge: bool,
     /// The longest expected one-way delay between two validators. All timeouts derive from it.
     pub max_delay_ms: u64,
+    pub data_path: DataPath,
 }
 
 impl Default for Parameters {
@@ -142,6 +163,7 @@ impl Default for Parameters {
             stripe_bytes: 12 << 10,
             global_merge: false,
             max_delay_ms: 150,
+            data_path: DataPath::default(),
         }
     }
 }

@@ -47,7 +47,7 @@ pub use epoch::{
     PeerId, encode_forced_handover,
 };
 pub use genesis::{
-    Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound,
+    DataPath, Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound,
     get_threshold,
 };
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};

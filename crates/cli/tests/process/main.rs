@@ -13,6 +13,7 @@ mod emulation;
 mod followers;
 mod hosts;
 mod keygen;
+mod lanes;
 mod monitoring;
 mod operations;
 mod overload;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, Hash, Header, PartialBody, Transaction, ValidatorIndex};
+use tiercert_types::{Block, DataPath, Hash, Header, PartialBody, Transaction, ValidatorIndex};
 
 use super::{
     pulls::{Pulls, SpreadHistory},
@@ -14,7 +14,6 @@ use crate::{
     chain::Chain,
     coding::StripeSet,
     config::Config,
-    identity::DataPath,
     message::{BatchStripes, Cut, LaneMessage, Message, SignedBatchHeader, Transit, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
 };
@@ -480,7 +479,7 @@ impl Assembly {
         if !self.restore_stripes(outbox) {
             return;
         }
-        if context.config.data_path == DataPath::Lanes
+        if context.config.parameters.data_path == DataPath::Lanes
             && self.get_stripe(0).is_some_and(|bytes| Cut::has_marker(bytes))
         {
             self.awaited_cut =

@@ -6,11 +6,13 @@
 
 use std::collections::VecDeque;
 
+use tiercert_types::DataPath;
+
 use super::{
     disk_rate::DiskRate,
     feedback::{compute_next_limit, scale_block},
 };
-use crate::{config::Config, identity::DataPath, time::scale_value, timeouts::Timeouts};
+use crate::{config::Config, time::scale_value, timeouts::Timeouts};
 
 /// The least limit. A block below half of it is no sample, since its headers outweigh its body.
 const MIN_BYTES: u64 = 8 << 10;
@@ -153,7 +155,7 @@ impl Capacity {
         let timeouts = Timeouts::new(config);
         let initial_bytes = get_max_view_us(&timeouts) * INITIAL_BYTES_PER_MS / 1000;
         Self {
-            uses_feedback: config.data_path == DataPath::Feedback,
+            uses_feedback: config.parameters.data_path == DataPath::Feedback,
             timeouts,
             initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,

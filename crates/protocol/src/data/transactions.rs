@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tiercert_consensus::is_includable;
 use tiercert_types::{
-    Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View,
+    Block, ClientId, DataPath, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View,
 };
 
 use super::{
@@ -27,7 +27,6 @@ use super::{
 use crate::{
     chain::Chain,
     config::Config,
-    identity::DataPath,
     keys::{Signer, Verifier},
     message::{CutPart, Hop, RegionLimit},
     overlay::{context::Context, links::Links, outbox::Outbox},
@@ -68,7 +67,7 @@ pub struct Transactions {
 impl Transactions {
     pub fn new(config: Arc<Config>, signer: Signer, verifier: Verifier) -> Self {
         Self {
-            lanes: (config.data_path == DataPath::Lanes)
+            lanes: (config.parameters.data_path == DataPath::Lanes)
                 .then(|| Lanes::new(signer, verifier, &Timeouts::new(&config))),
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),

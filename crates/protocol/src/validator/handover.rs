@@ -36,7 +36,6 @@ impl Validator {
             chain: ChainIdentity {
                 chain_id: self.config.chain_id,
                 slots: self.config.slots,
-                data_path: self.config.data_path,
                 initial_app_height: self.config.initial_app_height,
             },
             start: if self.freshness.is_own_nonce_final() { Start::FirstProcess } else { Start::Restart },

@@ -101,7 +101,6 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     let max_block_bytes = pick(rng, &[2048, 65_536]);
     Config {
         joiner_count: 0,
-        data_path: crate::config::read_default_data_path(),
         initial_app_height: None,
         seed,
         // The minimum of two draws makes the regions uneven.
@@ -117,6 +116,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             stripe_bytes: pick(rng, &[128, max_block_bytes]),
             max_delay_ms,
             global_merge: rng.random_bool(0.15),
+            data_path: crate::config::read_default_data_path(),
         },
         block_interval_ms: if rng.random_bool(if validator_count < 14 { 0.06 } else { 0.2 }) {
             pick(rng, &[100, 2000, 30_000, 60_000])

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use tiercert_network::testing::{ExcessPolicy, Path};
-use tiercert_protocol::{DataPath, LaneMessage, Message};
+use tiercert_protocol::{LaneMessage, Message};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation};
-use tiercert_types::development::Faults;
+use tiercert_types::{DataPath, Parameters, development::Faults};
 
 use crate::{load::*, packets::start_on_links, support::*, trials::run_trials};
 
 const VALIDATOR_COUNT: usize = 13;
 
 fn build_lanes_config() -> Config {
-    Config { data_path: DataPath::Lanes, ..Config::new(VALIDATOR_COUNT) }
+    let parameters = Parameters { data_path: DataPath::Lanes, ..Parameters::default() };
+    Config { parameters, ..Config::new(VALIDATOR_COUNT) }
 }
 
 /// One client submits for 6 s. After 2 s, `inject_fault` gets its source.

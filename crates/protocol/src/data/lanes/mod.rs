@@ -1,4 +1,4 @@
-//! [`DataPath::Lanes`](crate::DataPath::Lanes): transactions spread in batches ahead of their block.
+//! [`DataPath::Lanes`](tiercert_types::DataPath::Lanes): transactions spread in batches ahead of their block.
 //!
 //! ```text
 //! entry validator -> the source of its region -> a batch, as stripes -> every validator -> acknowledgement -> source
