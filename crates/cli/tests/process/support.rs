@@ -246,14 +246,18 @@ impl TestCluster {
 /// Sends a GET, or a POST if there is a `body`. Returns the status code and the JSON of the response.
 #[track_caller]
 pub fn send_request(url: &str, body: Option<&Value>) -> (u16, Value) {
+    try_send_request(url, body).unwrap()
+}
+
+/// As [`send_request`], for a node that may be down.
+pub fn try_send_request(url: &str, body: Option<&Value>) -> anyhow::Result<(u16, Value)> {
     let builder = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     let agent: ureq::Agent = builder.timeout_global(Some(TIMEOUT)).build().into();
     let mut response = match body {
         Some(body) => agent.post(url).content_type("application/json").send(body.to_string()),
         None => agent.get(url).call(),
-    }
-    .unwrap();
-    (response.status().as_u16(), serde_json::from_reader(response.body_mut().as_reader()).unwrap())
+    }?;
+    Ok((response.status().as_u16(), serde_json::from_reader(response.body_mut().as_reader())?))
 }
 
 #[track_caller]
