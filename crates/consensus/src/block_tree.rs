@@ -153,6 +153,16 @@ impl BlockTree {
             .find(|block| block.commitments.kind != BlockKind::Closing)
     }
 
+    /// Returns the statement of rule 3 for the held block with `hash`: for a closing block, that of a close vote.
+    pub fn find_commit_statement(&self, hash: &Hash) -> Option<Statement> {
+        let block = self.get_block(hash)?;
+        if block.commitments.kind != BlockKind::Closing {
+            return Some(BlockId::new(block).to_statement());
+        }
+        let BlockId { height, block_hash } = BlockId::new(self.find_last_block(hash)?);
+        Some(Statement::Close { view: block.header.get_view(), height, block_hash })
+    }
+
     /// Returns the certificate that the tree holds for exactly `statement`.
     pub fn get_certificate(&self, statement: &Statement) -> Option<&Verified<Certificate>> {
         let certificate = match statement {

@@ -400,13 +400,7 @@ fn bound_height(view: View, root: &Header) -> Height {
 fn get_statement(Vote { view, kind }: Vote, tree: &BlockTree) -> Option<Statement> {
     Some(match kind {
         VoteKind::Prepare(block_hash) => Statement::Prepare { view, block_hash },
-        VoteKind::Commit(hash) => match tree.get_block(&hash)? {
-            block if block.commitments.kind == BlockKind::Closing => {
-                let BlockId { height, block_hash } = BlockId::new(tree.find_last_block(&hash)?);
-                Statement::Close { view, height, block_hash }
-            }
-            block => BlockId::new(block).to_statement(),
-        },
+        VoteKind::Commit(hash) => tree.find_commit_statement(&hash)?,
         VoteKind::Skip => Statement::Skip { view },
     })
 }

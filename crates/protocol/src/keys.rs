@@ -188,7 +188,7 @@ impl Verifier {
     pub fn verify_signed_evidence(&self, evidence: &SignedEvidence) -> bool {
         self.verify_digest(
             evidence.witness,
-            &evidence.compute_digest(&self.config.chain_id),
+            &evidence.compute_digest(&self.config.chain_id, self.config.epoch),
             &evidence.signature,
         )
     }
@@ -202,7 +202,11 @@ impl Verifier {
     }
 
     pub fn verify_routed_message(&self, message: &RoutedMessage) -> bool {
-        self.verify_digest(message.origin, &message.compute_digest(&self.config.chain_id), &message.signature)
+        self.verify_digest(
+            message.origin,
+            &message.compute_digest(&self.config.chain_id, self.config.epoch),
+            &message.signature,
+        )
     }
 
     /// Adds disjoint `parts`, and finds the invalid ones.
@@ -212,7 +216,8 @@ impl Verifier {
 
     /// Likewise for the answers to the survey with `root`.
     pub fn aggregate_answers(&self, root: &Hash, fact: &Fact, parts: &[&Aggregate]) -> Aggregation {
-        self.count_check().aggregate_answers(&fact.compute_digest(&self.config.chain_id, root), parts)
+        self.count_check()
+            .aggregate_answers(&fact.compute_digest(&self.config.chain_id, self.config.epoch, root), parts)
     }
 
     /// Likewise for the signatures on an execution.
@@ -278,14 +283,15 @@ impl<T: Clone> SignatureCache<T> {
 #[derive(Clone)]
 pub struct Signer {
     chain_id: Hash,
+    epoch: Epoch,
     scheme: Arc<dyn Scheme>,
     votes: Arc<SignatureCache<Signature>>,
     shares: Arc<SignatureCache<Share>>,
 }
 
 impl Signer {
-    pub fn new(chain_id: Hash, scheme: Arc<dyn Scheme>) -> Self {
-        Self { chain_id, scheme, votes: SignatureCache::new(), shares: SignatureCache::new() }
+    pub fn new(chain_id: Hash, epoch: Epoch, scheme: Arc<dyn Scheme>) -> Self {
+        Self { chain_id, epoch, scheme, votes: SignatureCache::new(), shares: SignatureCache::new() }
     }
 
     pub fn sign_vote(&self, permit: VotePermit) -> Signature {
@@ -323,11 +329,11 @@ impl Signer {
     }
 
     pub fn sign_evidence(&self, evidence: &mut SignedEvidence) {
-        evidence.signature = self.scheme.sign_digest(&evidence.compute_digest(&self.chain_id));
+        evidence.signature = self.scheme.sign_digest(&evidence.compute_digest(&self.chain_id, self.epoch));
     }
 
     pub fn sign_routed_message(&self, message: &mut RoutedMessage) {
-        message.signature = self.scheme.sign_digest(&message.compute_digest(&self.chain_id));
+        message.signature = self.scheme.sign_digest(&message.compute_digest(&self.chain_id, self.epoch));
     }
 
     /// It needs no permit: a chain certifies one result for each `app_height`, however many a validator signs.
@@ -336,6 +342,6 @@ impl Signer {
     }
 
     pub fn sign_answer(&self, root: &Hash, fact: &Fact) -> Signature {
-        self.scheme.sign_answer(&fact.compute_digest(&self.chain_id, root))
+        self.scheme.sign_answer(&fact.compute_digest(&self.chain_id, self.epoch, root))
     }
 }

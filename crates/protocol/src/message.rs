@@ -21,8 +21,8 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckedShare, Hint, Share};
 use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, ExecutionVote, FinalBlock, FullCertificate, Hash, Header, Height,
-    MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
+    Aggregate, Bitmap, Block, Certificate, Epoch, ExecutionVote, FinalBlock, FullCertificate, Hash, Header,
+    Height, MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
 };
 
 pub use self::lanes::{
@@ -112,8 +112,13 @@ pub struct ProposalSignature {
 }
 
 impl ProposalSignature {
-    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        Hash::compute(&[b"tiercert/v3/proposal", &chain_id.0, &encode(&(self.view, self.content_hash))])
+    /// The first views of an epoch repeat the numbers of the closing views before it.
+    pub fn compute_digest(&self, chain_id: &Hash, epoch: Epoch) -> Hash {
+        Hash::compute(&[
+            b"tiercert/v5/proposal",
+            &chain_id.0,
+            &encode(&(epoch, self.view, self.content_hash)),
+        ])
     }
 }
 
@@ -139,7 +144,7 @@ impl<C> Proposal<C> {
 
     /// Returns the digest that the proposer signs.
     pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        self.get_signature().compute_digest(chain_id)
+        self.get_signature().compute_digest(chain_id, self.header.get_epoch())
     }
 
     pub fn get_signature(&self) -> ProposalSignature {
@@ -265,9 +270,9 @@ pub struct SignedEvidence {
 
 impl SignedEvidence {
     /// Returns the digest that the witness signs.
-    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        let signed = encode(&(self.requester, self.witness, &self.response));
-        Hash::compute(&[b"tiercert/v3/evidence", &chain_id.0, &signed])
+    pub fn compute_digest(&self, chain_id: &Hash, epoch: Epoch) -> Hash {
+        let signed = encode(&(epoch, self.requester, self.witness, &self.response));
+        Hash::compute(&[b"tiercert/v5/evidence", &chain_id.0, &signed])
     }
 }
 
@@ -298,9 +303,9 @@ pub struct RoutedMessage {
 
 impl RoutedMessage {
     /// Returns the digest that the origin signs.
-    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        let header = encode(&(self.origin, self.destination, self.nonce, self.sequence, self.is_bulk));
-        Hash::compute(&[b"tiercert/v3/routed", &chain_id.0, &header, &self.payload])
+    pub fn compute_digest(&self, chain_id: &Hash, epoch: Epoch) -> Hash {
+        let header = encode(&(epoch, self.origin, self.destination, self.nonce, self.sequence, self.is_bulk));
+        Hash::compute(&[b"tiercert/v5/routed", &chain_id.0, &header, &self.payload])
     }
 }
 

@@ -119,7 +119,7 @@ impl Validator {
         let Setup { chain, info, epochs, start, durable_state, transaction_index, unindexed_heights, seed } =
             setup;
         let config = Arc::new(Config::new(chain, &info, node.index));
-        let signer = Signer::new(config.chain_id, node.scheme.clone());
+        let signer = Signer::new(config.chain_id, config.epoch, node.scheme.clone());
         let verifier = Verifier::new(config.clone(), node.scheme.clone(), epochs);
         let chain =
             Chain::restore(config.clone(), &durable_state, transaction_index, Damage::new(unindexed_heights));

@@ -103,7 +103,7 @@ impl Equivocation {
         if other.is_none() && !known.is_empty() {
             return;
         }
-        let digest = signature.compute_digest(&context.config.chain_id);
+        let digest = signature.compute_digest(&context.config.chain_id, context.config.epoch);
         if !self.verifier.verify_digest(signature.proposer, &digest, &signature.signature) {
             return outbox.blame_relay(sender);
         }

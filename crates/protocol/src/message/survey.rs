@@ -11,7 +11,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use tiercert_types::NoncePath;
-use tiercert_types::{Aggregate, Hash, View};
+use tiercert_types::{Aggregate, Epoch, Hash, View};
 
 /// The most groups of one kind of [`Fact`] in one message.
 pub const MAX_GROUPS_PER_KIND: usize = 8;
@@ -70,9 +70,10 @@ impl Fact {
     }
 
     /// Returns the digest that is signed. A validator signs only a `root` that covers a nonce of its own process.
-    pub fn compute_digest(&self, chain_id: &Hash, root: &Hash) -> Hash {
-        let fact = borsh::to_vec(self).expect("encoding into a vector cannot fail");
-        Hash::compute(&[b"tiercert/v3/answer", &chain_id.0, &root.0, &fact])
+    /// A faulty gatherer can put a nonce into a survey of another epoch, whose validators may have the same vote keys.
+    pub fn compute_digest(&self, chain_id: &Hash, epoch: Epoch, root: &Hash) -> Hash {
+        let fact = borsh::to_vec(&(epoch, self)).expect("encoding into a vector cannot fail");
+        Hash::compute(&[b"tiercert/v5/answer", &chain_id.0, &root.0, &fact])
     }
 }
 

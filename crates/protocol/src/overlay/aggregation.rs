@@ -7,7 +7,7 @@ use tiercert_types::{Certificate, Signature, Statement, ValidatorIndex};
 
 use super::{
     combiner::Combiner,
-    confirmation::{Confirmation, Requirement, find_pending_block},
+    confirmation::{Confirmation, Requirement, needs_confirmation},
     context::Context,
     goal::Goal,
     outbox::Outbox,
@@ -88,9 +88,10 @@ impl Aggregation {
         outbox: &mut Outbox,
     ) {
         let (block_hash, verifier) = (header.compute_hash(), self.verifier.clone());
-        let statement = Statement::Commit { height: header.get_height(), block_hash };
+        let commit = Statement::Commit { height: header.get_height(), block_hash };
+        let statement = chain.get_tree().find_commit_statement(&block_hash).unwrap_or(commit);
         let is_own_block = header.get_proposer() == context.config.index;
-        if find_pending_block(&statement, chain).is_none() || (is_own_block && proof.is_none()) {
+        if !needs_confirmation(&statement, chain) || (is_own_block && proof.is_none()) {
             return;
         }
         let Some(tally) = self.open_tally(sender, statement, chain, context) else { return };
@@ -177,9 +178,7 @@ impl Aggregation {
         for (&statement, tally) in &mut self.tallies {
             let is_certified = chain.is_certified(&statement);
             tally.quorum.set_requirement(match &tally.confirmation {
-                _ if tally.is_confirmed || find_pending_block(&statement, chain).is_none() => {
-                    Requirement::None
-                }
+                _ if tally.is_confirmed || !needs_confirmation(&statement, chain) => Requirement::None,
                 // A correct relay has seen the proof or relies on another relay, and a correct proposer votes only with it.
                 Some(relayed) => Requirement::Signer(relayed.header.get_proposer()),
                 None => Requirement::Confirmation,

@@ -8,6 +8,8 @@
 //! - A descendant is final.
 //! - The aggregator has had a survey of t validators. So no proposer can withhold finality for longer than that takes.
 //!
+//! Close votes make a block final too, so they need the same for their closing block.
+//!
 //! See `journal/bug-k4-final-without-quorum.md`.
 
 use tiercert_consensus::BlockId;
@@ -26,7 +28,7 @@ pub enum Requirement {
     Confirmation,
 }
 
-/// Sends nothing unless `statement` commits a block of this validator that is prepared and not final.
+/// Sends nothing unless `statement` commits or closes a block of this validator that is prepared and not final.
 pub fn send_confirmation(
     recipients: &[ValidatorIndex],
     statement: &Statement,
@@ -34,7 +36,11 @@ pub fn send_confirmation(
     context: &Context,
     outbox: &mut Outbox,
 ) {
-    if let Some(BlockId { block_hash, .. }) = find_pending_block(statement, chain)
+    let block_hash = match *statement {
+        Statement::Close { view, .. } => chain.get_tree().get_prepared_hash(view),
+        _ => BlockId::from_statement(statement).map(|id| id.block_hash),
+    };
+    if let Some(block_hash) = block_hash.filter(|_| needs_confirmation(statement, chain))
         && let Some(header) = chain.get_block(&block_hash).map(|block| &block.header)
         && header.get_proposer() == context.config.index
         && let Some(proof) =
@@ -45,9 +51,10 @@ pub fn send_confirmation(
     }
 }
 
-/// Returns the block that `statement` commits, unless its height is final.
-pub fn find_pending_block(statement: &Statement, chain: &Chain) -> Option<BlockId> {
-    BlockId::from_statement(statement).filter(|id| id.height > chain.get_tree().get_final_height())
+/// Whether a certificate for `statement` would make a further height final.
+pub fn needs_confirmation(statement: &Statement, chain: &Chain) -> bool {
+    matches!(*statement, Statement::Commit { height, .. } | Statement::Close { height, .. }
+        if height > chain.get_tree().get_final_height())
 }
 
 /// The fields of [`Message::ProposalConfirmation`].

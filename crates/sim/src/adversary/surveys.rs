@@ -68,8 +68,11 @@ impl SurveyForger {
     ) -> Option<Message> {
         let validator_count = keys.genesis.validators.len();
         let sign_fact = |root: &Hash, fact: Fact| {
-            let signature =
-                keys.schemes[sender].sign_answer(&fact.compute_digest(&keys.genesis.chain_id, root));
+            let signature = keys.schemes[sender].sign_answer(&fact.compute_digest(
+                &keys.genesis.chain_id,
+                keys.info.epoch,
+                root,
+            ));
             AnswerGroup {
                 fact,
                 aggregate: Aggregate { signers: Bitmap::from_indices(validator_count, [sender]), signature },

@@ -206,7 +206,7 @@ impl Checker {
     ) {
         if let Message::SignedEvidence(evidence) = message
             && evidence.requester == recipient
-            && let digest = evidence.compute_digest(&self.keys.genesis.chain_id)
+            && let digest = evidence.compute_digest(&self.keys.genesis.chain_id, self.keys.info.epoch)
             && self.keys.schemes[0].verify_digest(evidence.witness, &digest, &evidence.signature)
         {
             let response = Message::RecoveryResponse(evidence.response.clone());

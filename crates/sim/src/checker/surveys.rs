@@ -68,7 +68,7 @@ impl Checker {
             if let Fact::State { condition, .. } = fact
                 && let is_voting = (*condition != Condition::Recovering)
                 && !aggregate.signers.is_subset(if is_voting { &survey.voters } else { &survey.signers })
-                && let digest = fact.compute_digest(&self.keys.genesis.chain_id, &root)
+                && let digest = fact.compute_digest(&self.keys.genesis.chain_id, self.keys.info.epoch, &root)
                 && self.keys.schemes[0].aggregate_answers(&digest, &[aggregate]).aggregate.is_some()
             {
                 survey.signers.union_with(&aggregate.signers);

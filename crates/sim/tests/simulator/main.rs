@@ -1,6 +1,7 @@
 //! Tests of the protocol code in simulated time. The checker judges every [`tiercert_sim::Property`] in all.
 
 mod admission;
+mod boundary;
 mod byzantine_roles;
 mod catch_up;
 mod censorship;

@@ -4,7 +4,7 @@ use rand::RngExt;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{EvidenceRequest, Message, SignedEvidence};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Hash, VoteLogState, get_threshold};
+use tiercert_types::{Epoch, Hash, VoteLogState, get_threshold};
 
 use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
@@ -27,7 +27,8 @@ fn sign_evidence(
     chain_id: &Hash,
     mut evidence: SignedEvidence,
 ) -> SignedEvidence {
-    evidence.signature = derive_scheme(simulation, signer).sign_digest(&evidence.compute_digest(chain_id));
+    evidence.signature =
+        derive_scheme(simulation, signer).sign_digest(&evidence.compute_digest(chain_id, Epoch::ZERO));
     evidence
 }
 

@@ -4,7 +4,7 @@ use rand::RngExt;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{Message, Route, RoutedMessage};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Bitmap, ByteArray, Hash, Level, Refusal, State, get_threshold};
+use tiercert_types::{Bitmap, ByteArray, Epoch, Hash, Level, Refusal, State, get_threshold};
 
 use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
@@ -95,7 +95,8 @@ fn relay_can_neither_forge_nor_repeat_a_message() -> TestResult {
     let sign_request = |signer, chain_id: &Hash, sequence: u64| {
         let routed = RoutedMessage { sequence: u64::MAX - sequence, ..request.clone() };
         RoutedMessage {
-            signature: derive_scheme(&simulation, signer).sign_digest(&routed.compute_digest(chain_id)),
+            signature: derive_scheme(&simulation, signer)
+                .sign_digest(&routed.compute_digest(chain_id, Epoch::ZERO)),
             ..routed
         }
     };

@@ -1,0 +1,151 @@
+//! What a Byzantine validator or a crash can do at the boundary between two epochs.
+
+use tiercert_consensus::Metadata;
+use tiercert_crypto::Scheme;
+use tiercert_protocol::{
+    AnswerGroup, BlockId, Condition, Fact, Message, NoncePath, Proposal, Scope, SurveyOptions, SurveyStep,
+};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
+use tiercert_types::{
+    Aggregate, Bitmap, Block, BlockKind, Certificate, Commitments, Epoch, Header, Level, Parameters,
+    Statement, View, VoteLogState,
+};
+
+use crate::{signed_input::derive_scheme, support::*};
+
+/// The Byzantine gatherer 3 has put the nonce of validator 0, whose log is lost, into a survey of `epoch`.
+fn is_confirmed_by_answers(epoch: Epoch) -> bool {
+    let mut simulation = start_cluster(Config { checks_rules: false, ..build_config(4, &[3]) }).unwrap();
+    simulation.network.filter = Some(Box::new(|message| !matches!(message, Message::Survey { .. })));
+    let nonces = record_messages(&mut simulation, |sender, message| match message {
+        Message::Survey { step: SurveyStep::Nonce { id: 7, nonce }, .. } if sender == 0 => Some(*nonce),
+        _ => None,
+    });
+    simulation.replace_disk(0, DiskFault::Empty);
+    simulation.start(0);
+    simulation.run_for(3 * SECOND).unwrap();
+    let send_step = |simulation: &mut Simulation, step| {
+        simulation.inject_message(to_index(3), 0, Message::Survey { step, certificates: Vec::new() });
+        simulation.run_for(100 * MILLISECOND).unwrap();
+    };
+    send_step(
+        &mut simulation,
+        SurveyStep::Call { id: 7, scope: Scope::Validator, options: SurveyOptions::default() },
+    );
+    let path = NoncePath { nonce: nonces.borrow()[0], ..NoncePath::default() };
+    let fact = Fact::State { highest_view: View::ZERO, condition: Condition::Running };
+    let digest = fact.compute_digest(&simulation.get_genesis().chain_id, epoch, &path.compute_root());
+    let signatures = [1, 2, 3].map(|signer| derive_scheme(&simulation, signer).sign_answer(&digest));
+    let aggregate = Aggregate {
+        signers: Bitmap::from_indices(4, [1u32, 2, 3]),
+        signature: derive_scheme(&simulation, 3).add_signatures(&signatures).unwrap(),
+    };
+    send_step(&mut simulation, SurveyStep::Result { path, groups: vec![AnswerGroup { fact, aggregate }] });
+    simulation.run_for(10 * SECOND).unwrap();
+    simulation.get_validator(0).unwrap().get_health().vote_log == VoteLogState::Confirmed
+}
+
+#[test]
+fn answers_of_another_epoch_confirm_no_log() {
+    assert_eq!([Epoch::ZERO, Epoch(1)].map(is_confirmed_by_answers), [true, false]);
+}
+
+/// Otherwise a proposal of a closing view would prove an equivocation in the next epoch's view with that number.
+#[test]
+fn proposal_signature_is_valid_in_one_epoch() {
+    let block = Block::seal(Header::default(), Default::default(), []);
+    let signature = Proposal::<Certificate>::for_whole_block(&block, Vec::new()).get_signature();
+    assert_ne!(
+        signature.compute_digest(&block.hash, Epoch::ZERO),
+        signature.compute_digest(&block.hash, Epoch(1))
+    );
+}
+
+/// Runs until a block of a kind that `is_expected` accepts is proposed, and returns its header.
+fn wait_for_proposal(simulation: &mut Simulation, is_expected: fn(BlockKind) -> bool) -> Header {
+    let headers = record_messages(simulation, move |_, message| match message {
+        Message::Stripes { proposal, .. } => {
+            let kind = proposal.header.open_metadata(&proposal.metadata).ok()?.kind;
+            is_expected(kind).then(|| proposal.header.clone())
+        }
+        _ => None,
+    });
+    let end_us = simulation.get_time_us() + 20 * SECOND;
+    while headers.borrow().is_empty() {
+        assert!(simulation.get_time_us() < end_us, "no such block is proposed");
+        simulation.run_for(MILLISECOND).unwrap();
+    }
+    headers.borrow()[0].clone()
+}
+
+fn start_change_of_five(byzantine: &[ProcessId]) -> Simulation {
+    let (regions, delays_ms) = ((0..5).collect(), vec![vec![10; 5]; 5]);
+    let mut simulation = start_cluster(Config { regions, delays_ms, ..build_config(5, byzantine) }).unwrap();
+    simulation.start_change(&simulation.list_members(), Parameters::default());
+    simulation
+}
+
+/// P5. Three of five validators reach each other, and the last block's proposer can only send. The next proposer is
+/// Byzantine, and hears only those two. It signs a closing block and both votes for it without any prepare proof.
+#[test]
+fn close_votes_over_one_way_links_finalize_no_block() -> TestResult {
+    let is_last = |kind| matches!(kind, BlockKind::Last { .. });
+    let mut rehearsal = start_change_of_five(&[]);
+    let last_header = wait_for_proposal(&mut rehearsal, is_last);
+    let next_proposer = get_diagnostics(&rehearsal, 0).roles.proposers[1];
+    let (sender, byzantine) = (last_header.proposer as usize, next_proposer as usize);
+
+    let mut simulation = start_change_of_five(&[byzantine]);
+    simulation
+        .run_for(last_header.slot * 500 * MILLISECOND - 100 * MILLISECOND - simulation.get_time_us())?;
+    let (group, block_count) = (list_others(&simulation, &[sender, byzantine]), simulation.get_chain().len());
+    drop_traffic(&mut simulation, &group, &[sender, byzantine], &Traffic::ALL);
+    drop_traffic(&mut simulation, &[byzantine], &[sender], &Traffic::ALL);
+    let proposals = record_messages(&mut simulation, |_, message| match message {
+        Message::Stripes { proposal, .. } => Some(proposal.clone()),
+        _ => None,
+    });
+    simulation.run_for(600 * MILLISECOND)?;
+    let parent = proposals.borrow()[0].clone();
+    let last = Block::from_parts(parent.header.clone(), parent.metadata.clone(), Default::default()).unwrap();
+    assert!(is_last(last.commitments.kind));
+    let Header { height, view, slot, .. } = last.header;
+    let header = Header {
+        height: height + 1,
+        view: view + 1,
+        slot: slot + 1,
+        proposer: next_proposer,
+        parent_hash: last.hash,
+        ..Header::default()
+    };
+    let metadata = Metadata::for_genesis(5).encode(&Commitments::new(BlockKind::Closing, &[]));
+    let closing = Block::seal(header, metadata, []);
+    let mut proposal = Proposal::for_whole_block(&closing, Vec::new());
+    let digest = proposal.compute_digest(&simulation.get_genesis().chain_id);
+    proposal.signature = derive_scheme(&simulation, byzantine).sign_digest(&digest);
+    let (view, BlockId { height, block_hash }) = (closing.header.get_view(), BlockId::new(&last));
+    let mut messages = vec![Message::from_stripe(proposal.into(), 0, closing.body.clone())];
+    for statement in
+        [Statement::Prepare { view, block_hash: closing.hash }, Statement::Close { view, height, block_hash }]
+    {
+        let signers = Bitmap::from_indices(5, [to_index(byzantine)]);
+        let aggregate = simulation.assemble_aggregate(&statement, signers).unwrap();
+        messages.push(Message::Votes(Certificate { statement, aggregate }));
+    }
+    let statements = record_messages(&mut simulation, |_, message| match message {
+        Message::Votes(Certificate { statement: Statement::Close { .. }, .. }) => Some(false),
+        Message::Certificate(Certificate { statement: Statement::Close { .. }, .. }) => Some(true),
+        _ => None,
+    });
+    for message in messages {
+        group
+            .iter()
+            .for_each(|&process| simulation.inject_message(to_index(byzantine), process, message.clone()));
+    }
+    simulation.run_for(10 * SECOND)?;
+    assert!(statements.borrow().contains(&false), "no close vote is cast");
+    assert!(!statements.borrow().contains(&true), "close votes make a block of the outage final");
+    assert_eq!(simulation.get_chain().len(), block_count);
+    simulation.network.drop_rules.clear();
+    simulation.wait_for_new_block(&group, Level::Saved, 30 * SECOND).map(drop)
+}
