@@ -181,7 +181,11 @@ impl Waits {
                 }
                 _ => None,
             };
-            if let Some(height) = height {
+            // A block is indexed before it is published, and a drained validator refuses waits for unpublished heights.
+            let published_height = progress.get_height(Level::Preliminary);
+            if let Some(height) =
+                height.filter(|&height| !is_drained(&progress) || height <= published_height)
+            {
                 return Ok((height, self.table.lock().waiters[&id].index));
             }
             if !is_drained(&progress)

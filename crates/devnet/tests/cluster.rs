@@ -136,6 +136,7 @@ fn an_exit_during_the_start_is_reported_with_the_end_of_the_log() {
     let result = cluster.wait_until_saving(Duration::from_secs(60), &AtomicBool::new(false));
     let Err(Error::Exited(exit)) = result else { panic!("expected an exit, not {result:?}") };
     assert_eq!((exit.index, exit.status.code()), (2, Some(1)));
-    assert!(exit.last_log_line.contains("cat"), "{exit}");
+    // `cat` ends its usage error with the name under which it was started.
+    assert!(exit.last_log_line.contains("tiercert --help"), "{exit}");
     assert_eq!(cluster.get_pid(2), None);
 }

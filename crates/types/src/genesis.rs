@@ -43,7 +43,7 @@ pub struct Genesis {
 }
 
 /// The settings of the application that executes the final blocks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct GenesisApplication {
     /// The digest of the application's own genesis. The chain id covers only this field.
@@ -57,6 +57,17 @@ pub struct GenesisApplication {
     /// The application heights that execute without their transactions.
     #[serde(default)]
     pub skip_heights: Vec<u64>,
+}
+
+impl Default for GenesisApplication {
+    fn default() -> Self {
+        Self {
+            genesis_hash: Hash::default(),
+            initial_height: Self::get_default_initial_height(),
+            max_block_gas: None,
+            skip_heights: Vec::new(),
+        }
+    }
 }
 
 impl GenesisApplication {

@@ -57,7 +57,9 @@ test("a page of another origin submits, follows and proves outcomes", { timeout 
       for (const expires_at_ms of [transaction.expires_at_ms, pastMs, pastMs + 3_600_000]) {
         outcomes.push((await client.getOutcome({ ...transaction, expires_at_ms })).value.outcome);
       }
-      const otherClient = new tiercert.Client({ ...genesis, chain_id: "bb".repeat(32) }, urls);
+      // Without `share_width`, the client cannot notice that the chain id is not its genesis's.
+      const { share_width: _, ...uncheckedGenesis } = genesis;
+      const otherClient = new tiercert.Client({ ...uncheckedGenesis, chain_id: "bb".repeat(32) }, urls);
       return {
         payload: (await client.getTransactions(finality)).value[index]?.payload,
         heights,

@@ -263,10 +263,12 @@ async fn waits_end_and_submissions_are_refused_when_the_state_leaves_ready() {
 async fn a_drained_validator_refuses_submissions_and_completes_the_waits_for_accepted_ones() {
     let (mut validator, transactions) = (Validator::start(), build_transactions(2, 8));
     let request = validator.spawn_request(build_submission("?wait=full&timeout_ms=60000", &transactions[0]));
-    validator.wait_for_metric(WAITS, 1.0).await;
+    validator.wait_for_submissions(1).await;
     validator.set_health(&build_health(Some(NotReadyReason::Drained)));
     validator.send(build_submission("", &transactions[1])).await.assert_error(503, "syncing");
     let block = validator.seal_block(None, &transactions[..1]);
+    // The change of health wakes the wait while the block is indexed, but not yet published.
+    validator.set_health(&build_health(Some(NotReadyReason::Drained)));
     for level in [Level::Preliminary, Level::Full] {
         validator.wait_for_metric(WAITS, 1.0).await;
         validator.publish_level(&block, level);
