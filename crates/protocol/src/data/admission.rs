@@ -130,6 +130,9 @@ pub fn compute_window(
     let max_horizon_us = (lifetime_us * BACKLOG_US / BACKLOG_LIFETIME_US)
         .max(context.timeouts.inclusion_us.min(lifetime_us * 2 / 5))
         .max(BACKLOG_US.min(lifetime_us * 2 / 3));
+    // Where every view overruns its slot, the wait for the next block and its round both grow, and neither is backlog.
+    let overrun_us = 2 * (period_us - context.timeouts.block_interval_us);
+    let max_horizon_us = max_horizon_us.max((max_horizon_us + overrun_us).min(lifetime_us * 2 / 5));
     let horizon_us = max_horizon_us.min((BACKLOG_BLOCK_COUNT * period_us).max(BACKLOG_US));
     // At long intervals, a limit above the measured one counts only for the first blocks.
     let predicted_us = context.timeouts.inclusion_us.max(BACKLOG_US).min(horizon_us);
