@@ -56,8 +56,10 @@ impl Target for CeremonyTarget {
             &nodes[0].vote_secret,
         );
         let json_seed = [vec![JSON_SELECTOR], serde_json::to_vec(&approved.unwrap()).unwrap()].concat();
-        let block_seeds =
-            (0..).zip(&self.blocks).map(|(index, (_, system_data))| [&[index], &system_data[..]].concat());
+        let block_seeds = (0..)
+            .zip(&self.blocks)
+            .filter(|(_, (_, system_data))| !system_data.is_empty())
+            .map(|(index, (_, system_data))| [&[index], &system_data[..]].concat());
         block_seeds.chain([json_seed]).collect()
     }
 
@@ -70,12 +72,15 @@ impl Target for CeremonyTarget {
         cluster.blocks = self.blocks[..usize::from(selector) % self.blocks.len()].to_vec();
         cluster.ceremony = cluster.replay_from(Checkpoint::new(Epoch::ZERO, Height(1)));
         let previous_status = cluster.ceremony.get_status();
+        let previous_filter = cluster.ceremony.get_filter().clone();
         cluster.append_block(cluster.create_header(), content.to_vec().into());
         if previous_status.change.as_ref().is_some_and(|change| change.step != Step::Content) {
             let chunks = decode_system_data(content).map(|chunk| cluster.get_forger(0).adopt_chunk(&chunk));
             cluster.append_chunks(&Vec::from_iter(chunks));
         }
-        let is_accepted = cluster.ceremony.get_status().change != previous_status.change;
+        let is_accepted = decode_system_data(content).any(|chunk| {
+            previous_filter.is_needed(&chunk) && !cluster.ceremony.get_filter().is_needed(&chunk)
+        });
 
         // The correct validators still complete the change, and none of them is blamed.
         cluster.nodes[0].is_online = false;
