@@ -102,7 +102,7 @@ pub fn rewrite_roster_entry(directory: &Path, labels: EntryLabels<'_>) -> Result
     Ok(entry)
 }
 
-fn encode_entry(entry: &RosterEntry) -> String {
+pub(crate) fn encode_entry(entry: &RosterEntry) -> String {
     toml::to_string(&Roster { validators: vec![entry.clone()] }).expect("an entry holds only strings")
 }
 

@@ -13,6 +13,7 @@ mod error;
 mod file;
 mod follower;
 mod genesis;
+mod joiner;
 mod keys;
 mod node;
 mod roster;
@@ -30,6 +31,7 @@ pub use file::{
 };
 pub use follower::{FollowerOptions, initialize_follower, install_follower};
 pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
+pub use joiner::{install_joiner, install_roster_entry};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use roster::read_roster;

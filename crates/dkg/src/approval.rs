@@ -66,16 +66,30 @@ impl ApprovedChange {
         current: &EpochInfo,
         vote_secret: &VoteSecret,
     ) -> Result<Self, ChangeError> {
+        let approval = Self::sign_with_each(&change, genesis, current, &[vote_secret])?.remove(0);
+        Ok(Self { change, approval })
+    }
+
+    /// As [`Self::sign`] for each of `vote_secrets`, with one validation.
+    pub fn sign_with_each(
+        change: &Change,
+        genesis: &Genesis,
+        current: &EpochInfo,
+        vote_secrets: &[&VoteSecret],
+    ) -> Result<Vec<Approval>, ChangeError> {
         change.validate(genesis, current)?;
-        let vote_key = vote_secret.get_public_key();
-        let index =
-            current.members.iter().position(|member| member.vote_key == vote_key).ok_or_else(|| {
-                ChangeError(format!(
-                    "the vote key {vote_key:.12} belongs to no validator of epoch {}",
-                    current.epoch
-                ))
-            })?;
-        Ok(Self { approval: Approval::new(&change, ValidatorIndex::from_usize(index), vote_secret), change })
+        let sign_change = |vote_secret: &&VoteSecret| {
+            let vote_key = vote_secret.get_public_key();
+            let index =
+                current.members.iter().position(|member| member.vote_key == vote_key).ok_or_else(|| {
+                    ChangeError(format!(
+                        "the vote key {vote_key:.12} belongs to no validator of epoch {}",
+                        current.epoch
+                    ))
+                })?;
+            Ok(Approval::new(change, ValidatorIndex::from_usize(index), vote_secret))
+        };
+        vote_secrets.iter().map(sign_change).collect()
     }
 }
 

@@ -10,10 +10,10 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
-use tiercert_network::{EpochSettings, Event, Network, PeerInfo, Priority};
+use tiercert_network::{EpochSettings, Event, Network, Priority};
 use tiercert_protocol::{Envelope, Input, Message, Output, Supervisor, SyncId, Validator};
 use tiercert_types::{
-    Epoch, EpochInfo, Health, NotReadyReason, PeerId, Refusal, ValidatorIndex,
+    Epoch, EpochInfo, Health, NotReadyReason, PeerId, Refusal,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::sync::mpsc;
@@ -203,7 +203,9 @@ impl Driver<'_> {
         let previous =
             (current.epoch > Epoch::ZERO).then(|| self.epochs.read_info(current.epoch - 1)).flatten();
         let epochs = previous.iter().chain(next).chain([current]);
-        self.network.set_peers(&Vec::from_iter(epochs.flat_map(|info| PeerInfo::list_members(info))));
+        self.network.set_peers(&self.peers.admit_members(epochs, &self.node.config.development));
+        self.network
+            .set_faults(&self.peers.list_blocked_ids(&self.fault_settings), self.fault_settings.delay_ms);
     }
 
     fn handle_input(&mut self, input: Input<PeerId>) {
@@ -268,8 +270,7 @@ impl Driver<'_> {
     pub fn set_faults(&mut self, faults: Faults) {
         self.fault_settings = faults.clone();
         self.node.set_clock_offset_us(faults.clock_offset_us);
-        let blocked_peers = self.peers.list_ids(faults.blocked_peers.iter().copied().map(ValidatorIndex));
-        self.network.set_faults(&blocked_peers, faults.delay_ms);
+        self.network.set_faults(&self.peers.list_blocked_ids(&faults), faults.delay_ms);
         if let Some(injector) = &mut self.faults {
             injector.set_faults(faults);
         }

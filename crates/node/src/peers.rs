@@ -1,19 +1,55 @@
 //! Translates between the protocol's validator indices and the network's peer ids.
 
-use std::collections::HashMap;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
-use tiercert_types::{EpochInfo, Member, PeerId, ValidatorIndex};
+use tiercert_config::DevelopmentConfig;
+use tiercert_network::PeerInfo;
+use tiercert_types::{
+    EpochInfo, Member, PeerId, ValidatorIndex,
+    development::{Faults, get_key_prefix},
+};
 
 /// The members of one epoch.
 pub struct PeerDirectory {
     ids: Vec<PeerId>,
     indices: HashMap<PeerId, ValidatorIndex>,
+    /// Those of the adjacent epochs included.
+    admitted_ids: Vec<PeerId>,
 }
 
 impl PeerDirectory {
     pub fn new(info: &EpochInfo) -> Self {
         let ids = Vec::from_iter(info.members.iter().map(Member::get_peer_id));
-        Self { indices: ids.iter().copied().zip(ValidatorIndex::iter_all(ids.len())).collect(), ids }
+        Self {
+            indices: ids.iter().copied().zip(ValidatorIndex::iter_all(ids.len())).collect(),
+            ids,
+            admitted_ids: Vec::new(),
+        }
+    }
+
+    /// Returns the members of `epochs`, with the addresses at which this node reaches them.
+    pub fn admit_members<'a>(
+        &mut self,
+        epochs: impl Iterator<Item = &'a Arc<EpochInfo>>,
+        development: &DevelopmentConfig,
+    ) -> Vec<PeerInfo> {
+        let members = epochs.flat_map(|info| PeerInfo::list_members(info).into_iter().zip(0..));
+        let peers = Vec::from_iter(members.map(|(peer, index)| PeerInfo {
+            address: development.translate_address(&peer.address, index),
+            ..peer
+        }));
+        self.admitted_ids = peers.iter().map(|peer| peer.id).collect();
+        peers
+    }
+
+    pub fn list_blocked_ids(&self, faults: &Faults) -> Vec<PeerId> {
+        let prefixes = HashSet::<_>::from_iter(&faults.blocked_keys);
+        let mut ids = self.list_ids(faults.blocked_peers.iter().copied().map(ValidatorIndex));
+        ids.extend(self.admitted_ids.iter().filter(|id| prefixes.contains(&get_key_prefix(&id.0))));
+        ids
     }
 
     pub fn find_index(&self, id: PeerId) -> Option<ValidatorIndex> {

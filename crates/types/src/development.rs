@@ -42,6 +42,13 @@ impl CombineMode {
     }
 }
 
+/// The start of a transport key. The whole keys of the largest set would exceed the limit on a request.
+pub type KeyPrefix = crate::ByteArray<8>;
+
+pub fn get_key_prefix(key: &crate::TransportKey) -> KeyPrefix {
+    crate::ByteArray(key.0.as_chunks().0[0])
+}
+
 /// The faults that one validator exhibits. The default is a correct validator.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -49,6 +56,10 @@ impl CombineMode {
 pub struct Faults {
     /// Peers to which every message is silently dropped. Set on one side only, the partition is one-way.
     pub blocked_peers: Vec<u32>,
+    /// The same for the peers whose transport keys start with these bytes. Unlike an index, a key holds in every epoch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub blocked_keys: Vec<KeyPrefix>,
     /// Added to every message sent.
     pub delay_ms: u64,
     /// Added to the wall clock.

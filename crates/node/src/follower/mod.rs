@@ -218,7 +218,11 @@ impl Driver<'_> {
                 follower.relay_nonce(nonce, node.clock.read());
                 node.nonce_requests.insert(nonce, reply, &follower.get_epoch_info().parameters);
             }
-            Command::SetFaults(faults) => node.set_clock_offset_us(faults.clock_offset_us),
+            Command::SetFaults(faults) => {
+                node.set_clock_offset_us(faults.clock_offset_us);
+                // The others apply once this node is a validator.
+                node.config.development.faults = faults;
+            }
             Command::ResetMaxima | Command::Evict(_) => {}
             Command::GetDiagnostics { reply } => {
                 let mut diagnostics = Diagnostics::default();
