@@ -1,0 +1,60 @@
+# Review of the key ceremony's cryptography
+
+A model that wrote none of the code read `crates/dkg`, `crates/crypto/src/secret/ceremony` and the node's ceremony thread at 5495b0f.
+It is a model's review, and neither a human audit nor a proof. **It found no way for f faulty validators to learn the group secret or a share
+that a correct validator uses, or to make a full certificate with fewer than t shares.** It found three ways to stop progress, listed at the end.
+
+## The argument that was checked
+
+One of the f+1 counted dealers is correct, and no complaint or bisection can exclude it. Call its values r*, A* and B*.
+
+1. Every other counted dealer has proved that it knows its r. So m = s + r hides s as long as r* is secret.
+2. A correct validator masks or signs only if its value matched in **each** dealing. A faulty dealer therefore knows its own contribution to
+   that value, having encrypted it under a key that is bound to itself. A mask then reveals only S(x) + A*(x), and a signature share only B*(x) in the exponent.
+3. A* and B* are independent, apart from r*. So nothing below t old or t' new validators determines r*, in any mix.
+
+A faulty dealer's other commitments may be any function of the correct dealer's, since nobody checks them. That exposes only shares that no correct validator uses,
+which the docs state. The argument takes SHA-256 as a random oracle, and f Schnorr proofs as extractable at once. It needs the *gap* Diffie-Hellman
+assumption in G2, because a vote key's signatures in G1 let anyone test a candidate for a shared key.
+
+## Points
+
+| Point | What the code does | Verdict |
+|---|---|---|
+| Proofs of knowledge | The context of both covers the change id and the dealer. The change id covers the chain, the epoch, the sequence number and the roster. The two proofs have different tags | Sound |
+| Order of checks | Only `VerifiedDealingKeys` can decrypt or complain, and only `verify_proofs` constructs it | Enforced by the type |
+| Fiat-Shamir inputs | The challenge covers the context, every base and image, and the commitments. The nonce covers the secret and the same claim. Scalars must be canonical. No tag is a prefix of another | Sound |
+| Subgroups | The constant, the ephemeral key, the receivers' keys and a complaint's shared key are checked, and are not the identity. A commitment is only on the curve, but its receiver compares it with a multiple of the generator, and the sum is checked point by point | Sound |
+| Complaints as a decryption oracle | A complaint reveals the receiver's secret times an ephemeral key whose secret the dealer has proved to know. The keystream covers the context, the receiver's key, the shared key and the index, so no copied ciphertext opens | No oracle |
+| A complaint about a correct dealer | A damaged temporary file could cause one, and with the mask that would expose a share. Each read is compared with the manifest's hashes first | Prevented |
+| Receiving under the vote key | The point of a complaint is one that the dealer could compute. Votes are in G1, and the proof's tag differs from that of signatures | As safe as a key of its own, given the proof of knowledge. It is the only barrier to a Diffie-Hellman oracle for the vote key |
+| Reuse | Each attempt draws from the kernel, and nothing secret is stored. Only the feature `testing` accepts a seed, and no node passes one. A manifest of another change fails its proofs | None found |
+| Degrees | The dual codeword spans the values at 0 to N, so it also checks the common constant. Its challenge covers exactly the summed manifests, and so their fragments | Sound |
+| Masks | They follow the freeze, are checked point by point, and m is checked against the group key. Only blocks with a certificate reach the ceremony, so a validator masks with one sum for each change | Sound |
+| Attestations | None is signed before the dealings are fixed, and the set only shrinks afterwards | Sound |
+| Encryption keys | The approvers verify their proofs, which are bound to the vote key. The epoch's hash covers them, so an upstream cannot substitute one | Sound |
+| Stored shares | Each point has a pad from the vote secret and that point's share key | Sound |
+| A new polynomial | Only equal vote keys in equal order at an equal width keep the shares | As required |
+
+## Tests
+
+The test that shares below both thresholds determine nothing is a rank computation over 40 real dealings, from 4 to 7 validators at width 2. It has a positive
+control for each threshold. It has one correct dealer, and does not pass through `crates/dkg`, so it would miss a wrong layout there.
+
+I therefore opened the stored shares of real nodes with another library, after five changes: 4 to 7 validators, a refresh, 10 at another width, a new group key,
+and 4 again. Every t' shares gave the secret of the group key. No t' - 1 did, nor t' with one point missing, nor the mixes of old and new shares that I tried: 1,730 sets in all.
+No file or log held a new share or a group secret in plain form. `crates/dkg/check-mutants.sh` detects all 33 defects.
+
+## Ways to stop progress
+
+None of these breaks P1 to P4. I derived the first two by reading, and did not run them.
+
+- **A denied share can halt full certificates within the fault bound.** From 13 validators on, the default lets f'/4 be absent. One faulty dealer denies them their
+  shares, and f' faulty attesters then withhold theirs. The docs give the margin. But the change that would supply the shares needs new blocks, which stop
+  8 heights after the last full certificate. Setting `min_attestations` to n' excludes this.
+- **A faulty dealer can fail a change anonymously,** by making an absent validator's share key the identity. It can choose that commitment only if more than
+  f' of the new set are faulty or absent. The operators then know no dealer to remove.
+- **An attestation says nothing about the peer network.** Joiners attest through their upstreams. With their peer traffic blocked, or their peer port in use,
+  4 validators grew to 7 and finality halted. That was shown on real processes.
+
+Not reviewed: `blst`, timing and memory side channels beyond the choice of constant-time functions, the first ceremony of a chain without a dealer, and the forced handover.
