@@ -1,4 +1,4 @@
-// The bridge as a process, with a mock endpoint.
+// The bridge as a process, with one endpoint.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -17,12 +17,18 @@ import { startServer } from "./endpoints.js";
 
 export const custodian = ed25519.keygen();
 
-export async function startBridge(context: TestContext, genesis: Genesis, handler: RequestListener) {
+/** `endpoint` is a URL, or the handler of a mock. */
+export async function startBridge(
+  context: TestContext,
+  genesis: Genesis,
+  endpoint: RequestListener | string,
+) {
   const directory = fs.mkdtempSync(join(tmpdir(), "tiercert-bridge-"));
   const [genesisPath, checkpointPath] = [join(directory, "genesis.json"), join(directory, "checkpoint.json")];
   fs.writeFileSync(genesisPath, JSON.stringify(genesis));
   const program = fileURLToPath(new URL("../../examples/bridge/main.js", import.meta.url));
-  const options = ["--genesis", genesisPath, "--endpoint", await startServer(context, handler)];
+  const url = typeof endpoint === "string" ? endpoint : await startServer(context, endpoint);
+  const options = ["--genesis", genesisPath, "--endpoint", url];
   const bridge = spawn(
     process.execPath,
     [program, "run", bytesToHex(custodian.publicKey), directory, ...options],
@@ -36,11 +42,15 @@ export async function startBridge(context: TestContext, genesis: Genesis, handle
   });
   const readHeight = () =>
     fs.existsSync(checkpointPath) && JSON.parse(fs.readFileSync(checkpointPath, "utf8")).fromHeight;
+  async function waitUntilPast(height: number): Promise<void> {
+    while (readHeight() <= height && bridge.exitCode === null && !bridge.killed) await sleep(20);
+  }
   return {
     exitCode,
     readReleases: () => fs.readFileSync(join(directory, "releases.jsonl"), "utf8"),
+    waitUntilPast,
     async waitForCheckpoint(fromHeight: number): Promise<void> {
-      while (readHeight() !== fromHeight && bridge.exitCode === null && !bridge.killed) await sleep(20);
+      await waitUntilPast(fromHeight - 1);
       assert.equal(readHeight(), fromHeight);
     },
   };
