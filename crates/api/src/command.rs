@@ -29,6 +29,8 @@ pub enum Command {
     Submit {
         id: Hash,
         transaction: Transaction,
+        /// From CheckTx, or 0 without it.
+        gas_wanted: u64,
         client: ClientId,
         reply: oneshot::Sender<std::result::Result<(), Refusal>>,
     },

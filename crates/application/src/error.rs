@@ -101,7 +101,9 @@ pub enum ResultsError {
     #[error("the results are not certified yet")]
     Uncertified,
     /// The node has not executed the block, has lost the results, or has other results than the certified ones.
-    #[error("this node does not have the certified results")]
+    #[error(
+        "this node does not have the certified results. If it has lost them, delete the application's state: the replay restores them"
+    )]
     Missing,
     #[error(transparent)]
     Block(#[from] ReadError),

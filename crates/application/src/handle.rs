@@ -102,6 +102,10 @@ impl Application {
             .send_if_modified(|status| std::mem::replace(&mut status.progress, progress) != progress);
     }
 
+    pub fn get_max_block_gas(&self) -> Option<u64> {
+        self.shared.options.settings.max_block_gas
+    }
+
     pub fn get_status(&self) -> Status {
         self.shared.status.borrow().clone()
     }
@@ -265,7 +269,7 @@ fn check_options(options: &Options) -> Result<(), String> {
             "the chain's application.initial_height is {actual}, but the application's genesis has {expected}"
         ));
     }
-    if options.max_pending_checks == 0 {
+    if options.max_pending_checks == Some(0) {
         return Err("max_pending_checks is 0, expected at least 1".into());
     }
     Ok(())

@@ -11,6 +11,7 @@ use crate::{
         messages::{RequestInfo, ResponseInfo},
     },
     error::{Failure, compare_app_hash},
+    interface::Options,
     shared::Shared,
 };
 
@@ -34,6 +35,9 @@ pub(crate) async fn perform_handshake(
     query: &mut Connection,
 ) -> Result<Position, Failure> {
     let (info, options) = (request_info(shared, query).await?, &shared.options);
+    let max_pending_checks =
+        options.max_pending_checks.unwrap_or_else(|| parse_max_pending_checks(&info.data));
+    shared.status.send_modify(|status| status.max_pending_checks = max_pending_checks);
     let (height, initial_height) = (info.last_block_height, options.genesis.get_initial_height());
     if height == 0 {
         let request = Request::InitChain(options.genesis.build_request(options.genesis_time_ms));
@@ -55,6 +59,15 @@ pub(crate) async fn perform_handshake(
         position = find_position(shared, height as u64, &info.last_block_app_hash) => position,
         cause = consensus.wait_for_failure() => Err(Failure::Protocol { call: "the handshake", cause }),
     }
+}
+
+/// ABCI leaves the `data` of Info to the application, and has no field for this limit.
+fn parse_max_pending_checks(data: &str) -> usize {
+    let declared = serde_json::from_str::<serde_json::Value>(data).ok();
+    let count = declared.and_then(|declared| declared["max_pending_checks"].as_u64());
+    count.map_or(Options::DEFAULT_MAX_PENDING_CHECKS, |count| {
+        (count as usize).clamp(1, Options::MAX_PENDING_CHECKS)
+    })
 }
 
 async fn request_info(shared: &Shared, query: &mut Connection) -> Result<ResponseInfo, Failure> {

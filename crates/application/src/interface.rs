@@ -18,14 +18,15 @@ pub struct Options {
     pub command: Option<ApplicationCommand>,
     /// The directory of the results log. It is created if it is missing.
     pub results_directory: PathBuf,
-    /// The most CheckTx requests in flight.
-    pub max_pending_checks: usize,
+    /// The most CheckTx requests in flight. The default is what the application declares in its response to Info.
+    pub max_pending_checks: Option<usize>,
     /// How long a Commit waits for the checks in flight before the application counts as failed. A slower Info is reported.
     pub response_timeout: Duration,
 }
 
 impl Options {
-    /// tower-abci's example disconnects above 10 pipelined checks.
+    pub const MAX_PENDING_CHECKS: usize = 65_536;
+    /// For an application that declares nothing. tower-abci's example disconnects above 10 pipelined checks.
     pub const DEFAULT_MAX_PENDING_CHECKS: usize = 8;
     /// A server with one lock for all connections answers a check only after a slow query.
     pub const DEFAULT_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -87,7 +87,7 @@ impl Mempool {
     }
 
     async fn recheck_batch(&mut self, shared: &Shared, connection: &mut Connection) -> Result<(), Failure> {
-        let entries = self.stale.iter().take(shared.options.max_pending_checks);
+        let entries = self.stale.iter().take(shared.status.borrow().max_pending_checks);
         let outcomes = send_checks(shared, connection, entries, CheckTxType::Recheck).await?;
         for (entry, outcome) in self.stale.drain(..outcomes.len()).zip(outcomes) {
             if outcome.is_ok() {
@@ -134,6 +134,7 @@ pub(crate) async fn serve_checks(
     mut queue: UnboundedReceiver<Check>,
 ) -> Result<Infallible, Failure> {
     let (mut checks, mut status) = (Vec::new(), shared.status.subscribe());
+    let max_pending_checks = status.borrow().max_pending_checks;
     loop {
         let mut mempool = mempool.lock().await;
         let is_ready = status.borrow_and_update().is_ready();
@@ -147,7 +148,7 @@ pub(crate) async fn serve_checks(
             tokio::select! {
                 // Each Commit changes the status.
                 _ = status.changed() => {}
-                1.. = queue.recv_many(&mut checks, shared.options.max_pending_checks) => {}
+                1.. = queue.recv_many(&mut checks, max_pending_checks) => {}
                 cause = connection.wait_for_failure() => return Err(Failure::Protocol { call: "the mempool connection", cause }),
             }
         }

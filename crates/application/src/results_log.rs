@@ -24,7 +24,7 @@ const MAX_RECORD_BYTES: u64 = 1 << 30;
 const SEGMENT_EXTENSION: &str = "results1";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record {
+pub struct Record {
     pub vote: ExecutionVote,
     pub results: Vec<TransactionResult>,
     pub block_events: Vec<ApplicationEvent>,
@@ -38,7 +38,7 @@ struct IndexEntry {
     checksum: u32,
 }
 
-pub(crate) struct ResultsLog {
+pub struct ResultsLog {
     directory: PathBuf,
     chain_id: Hash,
     /// The last segment whose directory entry this process has synced.

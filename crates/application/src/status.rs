@@ -40,6 +40,8 @@ pub struct Status {
     pub app_height: u64,
     /// The committed executions that are not yet compared with a certified one, the oldest first.
     pub votes: Vec<ExecutionVote>,
+    /// The most CheckTx requests in flight, since the handshake.
+    pub max_pending_checks: usize,
     /// From the last Commit. 0 asks the node to keep every block.
     pub retain_height: u64,
     pub last_cost: Option<ExecutionCost>,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tiercert_types::{Block, ByteArray, Execution, GenesisApplication, Hash, Header, Transaction};
 
+pub use crate::results_log::{Record, ResultsLog};
 use crate::{
     abci::Address,
     error::CheckError,
@@ -40,7 +41,7 @@ pub fn create_options(directory: &Path, genesis_text: &str) -> Options {
         address: Address::Unix(directory.join("application.sock")),
         command: None,
         results_directory: directory.join("results"),
-        max_pending_checks: Options::DEFAULT_MAX_PENDING_CHECKS,
+        max_pending_checks: None,
         response_timeout: Options::DEFAULT_RESPONSE_TIMEOUT,
     }
 }

@@ -18,7 +18,6 @@ use crate::{
 pub const APPLICATION_GENESIS_FILE: &str = "app.json";
 /// It holds a few million accounts.
 const MAX_GENESIS_BYTES: u64 = 256 << 20;
-const RESULTS_DIRECTORY: &str = "results";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -30,7 +29,10 @@ pub struct ApplicationConfig {
     pub command: Option<String>,
     /// The value of `{directory}` in `command`.
     pub state_dir: PathBuf,
-    pub max_pending_checks: usize,
+    /// Only an execution yields its results, so they must last as long as the application's state. A data directory need not.
+    pub results_dir: PathBuf,
+    /// The default is what the application declares.
+    pub max_pending_checks: Option<usize>,
     /// The default is true exactly on a node without keys.
     pub serve_queries: Option<bool>,
 }
@@ -42,7 +44,8 @@ impl Default for ApplicationConfig {
             address: "unix://app.sock".into(),
             command: None,
             state_dir: "application".into(),
-            max_pending_checks: Options::DEFAULT_MAX_PENDING_CHECKS,
+            results_dir: "results".into(),
+            max_pending_checks: None,
             serve_queries: None,
         }
     }
@@ -61,12 +64,7 @@ impl ApplicationGenesisFile {
 
     pub fn parse(text: String) -> std::result::Result<Self, String> {
         let genesis = ApplicationGenesis::parse(&text).map_err(|error| error.to_string())?;
-        match genesis.get_max_block_gas() {
-            None => Ok(Self { text, genesis }),
-            Some(gas) => Err(format!(
-                "consensus_params.block.max_gas is {gas}, expected -1: proposers do not limit the gas of a block"
-            )),
-        }
+        Ok(Self { text, genesis })
     }
 
     /// Returns the `application` object of a new chain's genesis.
@@ -74,18 +72,13 @@ impl ApplicationGenesisFile {
         GenesisApplication {
             genesis_hash: self.genesis.compute_hash(),
             initial_height: self.genesis.get_initial_height(),
-            max_block_gas: None,
+            max_block_gas: self.genesis.get_max_block_gas(),
             skip_heights: Vec::new(),
         }
     }
 }
 
 pub(crate) fn check_application_settings(settings: &GenesisApplication) -> Check {
-    if settings.max_block_gas.is_some() {
-        return Err(
-            "application.max_block_gas must be absent: proposers do not limit the gas of a block".into()
-        );
-    }
     check_range("application.initial_height", settings.initial_height, 1..=i64::MAX as u64)
 }
 
@@ -127,7 +120,9 @@ impl ApplicationConfig {
             }
             (Some(config), Some(_)) => {
                 config.parse_process()?;
-                check_range("application.max_pending_checks", config.max_pending_checks, 1..=65_536)
+                config.max_pending_checks.map_or(Ok(()), |count| {
+                    check_range("application.max_pending_checks", count, 1..=Options::MAX_PENDING_CHECKS)
+                })
             }
         }
     }
@@ -144,8 +139,8 @@ impl ApplicationConfig {
         }
     }
 
-    /// Reads the application's genesis. `self` must be of a loaded node with `genesis` and `data_dir`.
-    pub fn load_options(&self, genesis: &Genesis, data_dir: &Path) -> Result<Options> {
+    /// Reads the application's genesis. `self` must be of a loaded node with `genesis`.
+    pub fn load_options(&self, genesis: &Genesis) -> Result<Options> {
         let settings = genesis.application.clone().expect("the configuration is checked");
         let (address, command) = self.parse_process().map_err(Error::Invalid)?;
         Ok(Options {
@@ -155,7 +150,7 @@ impl ApplicationConfig {
             settings,
             address,
             command,
-            results_directory: data_dir.join(RESULTS_DIRECTORY),
+            results_directory: self.results_dir.clone(),
             max_pending_checks: self.max_pending_checks,
             response_timeout: Options::DEFAULT_RESPONSE_TIMEOUT,
         })

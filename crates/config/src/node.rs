@@ -202,6 +202,7 @@ impl NodeConfig {
             [
                 ("application.genesis", &mut application.genesis),
                 ("application.state_dir", &mut application.state_dir),
+                ("application.results_dir", &mut application.results_dir),
             ]
         });
         paths.into_iter().filter_map(|(name, path)| Some((name, path?))).chain(application_paths)

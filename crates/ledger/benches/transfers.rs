@@ -112,7 +112,7 @@ fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_
     durations.sort_unstable();
     let [median, max]: [Duration; 2] = [durations[BLOCK_COUNT / 2], durations[BLOCK_COUNT - 1]];
     let checks = if is_checked {
-        format!("{} pending checks", node.options.max_pending_checks)
+        format!("{} pending checks", node.application.get_status().max_pending_checks)
     } else {
         "no checks".into()
     };
@@ -150,7 +150,7 @@ fn main() {
     );
 
     let start_time = Instant::now();
-    let node = node.restart(|options| options.max_pending_checks = 32 * Options::DEFAULT_MAX_PENDING_CHECKS);
+    let node = node.restart(|options| options.max_pending_checks = Some(Options::DEFAULT_MAX_PENDING_CHECKS));
     node.wait_until_executed();
     println!("restart after SIGKILL: {:.1?}", start_time.elapsed());
     measure_blocks(&node, &mut wallets, PEAK_BLOCK_SIZE, true);

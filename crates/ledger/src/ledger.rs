@@ -37,6 +37,8 @@ const PROOF_TYPE: &str = "tiercert-ledger/v1/account";
 const CODESPACE: &str = "ledger";
 /// Every transaction costs the same, so `max_block_gas` is a number of transfers.
 const TRANSFER_GAS: i64 = 1;
+/// The node sends this many checks at once, which lets all cores verify signatures. Commit waits for one such batch.
+const MAX_PENDING_CHECKS: usize = 512;
 /// A smaller batch stays on its connection's thread. In the thread pool it would wait for the signatures of a block.
 const MIN_CHECKS_PER_THREAD: usize = 32;
 
@@ -127,7 +129,9 @@ impl Ledger {
     fn get_info(&self) -> abci::ResponseInfo {
         let state = self.get_committed_state();
         abci::ResponseInfo {
-            data: env!("CARGO_PKG_NAME").into(),
+            data:
+                serde_json::json!({"name": env!("CARGO_PKG_NAME"), "max_pending_checks": MAX_PENDING_CHECKS})
+                    .to_string(),
             version: env!("CARGO_PKG_VERSION").into(),
             app_version: 1,
             last_block_height: state.as_ref().map_or(0, |state| state.height as i64),

@@ -248,9 +248,11 @@ impl Driver<'_> {
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit { id, transaction, client, reply } => {
+            Command::Submit { id, transaction, gas_wanted, client, reply } => {
                 let validator = self.supervisor.get_validator_mut().ok_or(Refusal::Syncing);
-                let _ = reply.send(validator.and_then(|validator| validator.submit(id, transaction, client)));
+                let _ = reply.send(
+                    validator.and_then(|validator| validator.submit(id, transaction, gas_wanted, client)),
+                );
             }
             Command::RelayNonce { nonce, reply } => {
                 let Some(validator) = self.supervisor.get_validator_mut() else { return };

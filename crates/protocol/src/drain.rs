@@ -17,6 +17,7 @@ use tiercert_types::{DrainError, DrainState, Health, Height, NotReadyReason, Sta
 use crate::{
     agreement::Permit,
     chain::Chain,
+    execution::count_overdue_results,
     message::{Message, Progress},
     overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
     shutdown::RoleRelease,
@@ -282,6 +283,9 @@ impl Drain {
         let (now_us, saved_height) = (context.now.monotonic_us, chain.get_saved_height());
         if !matches!(phase, Phase::Drained) {
             self.check_progress(service, &context.timeouts, outbox)?;
+            if let Some(block_count) = count_overdue_results(chain) {
+                return Err(DrainError::ResultsOverdue { block_count });
+            }
         }
         Ok(match phase {
             Phase::Releasing { mut roles, last_view } => {

@@ -50,6 +50,16 @@ pub struct ApplicationReport {
     pub is_ready: bool,
     /// The results that it has committed and that no stored block certifies. They must be of final blocks.
     pub votes: Vec<ExecutionVote>,
+    pub last_cost: Option<ExecutionCost>,
+    pub max_block_gas: Option<u64>,
+}
+
+/// What the execution of one block took.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExecutionCost {
+    pub app_height: u64,
+    pub transaction_count: u32,
+    pub duration_us: u64,
 }
 
 /// The state of the ceremony after a final block.

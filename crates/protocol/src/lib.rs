@@ -54,7 +54,7 @@ mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
-pub use interface::{ApplicationReport, CeremonyUpdate, Input, Output, Setup, Start, SyncId};
+pub use interface::{ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
     AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart, EvidenceRequest,

@@ -10,7 +10,7 @@ use crate::{
     chain::Chain,
     freshness::Freshness,
     overlay::{context::Context, links::Links},
-    recovery::{ClusterClock, Surveys},
+    recovery::{ClusterClock, Surveys, VotingAbility},
     time::{DRIFT_DIVISOR, Timers},
 };
 
@@ -107,7 +107,7 @@ impl Readiness {
 
     pub fn update(
         &mut self,
-        (is_voting, is_voter): (bool, bool),
+        (is_voting, ability): (bool, VotingAbility),
         (surveys, freshness, links): (&Surveys, &Freshness, &Links),
         chain: &Chain,
         context: &Context,
@@ -123,7 +123,7 @@ impl Readiness {
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
-        self.update_up_validators(reason, (surveys, is_voter), links, chain, context);
+        self.update_up_validators(reason, (surveys, ability), links, chain, context);
         if reason.is_none()
             && self.health.quorum_margin == 0
             && context.config.get_fault_bound() > 0
@@ -179,18 +179,18 @@ impl Readiness {
         })
     }
 
-    /// `is_voter` is for this validator what `surveys` show of the others.
+    /// `ability` is for this validator what `surveys` show of the others.
     fn update_up_validators(
         &mut self,
         reason: Option<NotReadyReason>,
-        (surveys, is_voter): (&Surveys, bool),
+        (surveys, ability): (&Surveys, VotingAbility),
         links: &Links,
         chain: &Chain,
         context: &Context,
     ) {
         let voters = surveys.get_voters();
         let (config, tree, mut up_validators) = (&context.config, chain.get_tree(), voters.clone());
-        if is_voter {
+        if ability != VotingAbility::Nothing {
             up_validators.insert(config.index)
         } else {
             up_validators.remove(config.index)
@@ -205,6 +205,16 @@ impl Readiness {
                 up_validators.union_with(&votes.aggregate.signers);
             }
             margin = 0;
+        }
+        // Results need t applications. Without them, finality continues and submissions are refused.
+        let without_application = surveys.get_voters_without_application();
+        if !without_application.is_empty() || ability == VotingAbility::BlocksOnly {
+            up_validators.subtract(without_application);
+            match ability {
+                VotingAbility::Everything => up_validators.insert(config.index),
+                _ => up_validators.remove(config.index),
+            };
+            margin = margin.min(up_validators.count() as i64 - config.threshold as i64);
         }
         if (&up_validators, margin) != (&self.up_validators, self.health.quorum_margin) {
             let validators = ValidatorIndex::iter_all(config.validator_count);

@@ -37,7 +37,7 @@ use crate::{
     },
     presigning::Presigning,
     readiness::Readiness,
-    recovery::{ClusterStatus, Surveys},
+    recovery::{ClusterStatus, Surveys, VotingAbility},
     routing::Router,
     shutdown::Shutdown,
     sync::{Fetcher, ViewStatus},
@@ -214,7 +214,10 @@ impl Validator {
             Input::NextEpoch(next) if next.get_info().epoch == self.config.epoch + 1 => {
                 self.chain.next_epoch = Some(next)
             }
-            Input::Application(report) => self.executions.set_report(report),
+            Input::Application(report) => {
+                self.executions.set_report(report, &self.context);
+                self.transactions.max_work = self.executions.get_max_work();
+            }
             Input::Evict(id) => self.transactions.evict_transaction(&id),
             Input::Ceremony(update) if update.filter.get_epoch() == self.config.epoch => {
                 self.system_data.handle_update(*update, &self.chain)
@@ -355,13 +358,19 @@ impl Validator {
     }
 
     /// Accepts a client's transaction, whose size and expiry the caller has checked.
-    pub fn submit(&mut self, id: Hash, transaction: Transaction, client: ClientId) -> Result<(), Refusal> {
+    pub fn submit(
+        &mut self,
+        id: Hash,
+        transaction: Transaction,
+        gas_wanted: u64,
+        client: ClientId,
+    ) -> Result<(), Refusal> {
         self.settled_at.take_if(|_| !self.transactions.defers_submissions());
         match self.get_state() {
             State::Ready if self.shutdown.is_some() => Err(Refusal::Syncing),
             State::Ready => {
                 self.executions.check_admission(&self.chain)?;
-                self.transactions.submit((id, transaction), client, &self.chain, &self.context)
+                self.transactions.submit((id, transaction), gas_wanted, client, &self.chain, &self.context)
             }
             // Proposers hold back for the merges, so this validator has nothing to catch up with.
             State::Syncing if self.get_health().is_stalled_by_backlog() => Err(Refusal::Overloaded),
@@ -424,6 +433,14 @@ impl Validator {
             // It votes to skip a block whose slot is further ahead of its clock.
             && -clock_error_us <= timeouts.proposal_us as i64
             && !matches!(self.get_health().not_ready_reason, Some(NotReadyReason::CatchingUp | NotReadyReason::WrongClock))
+    }
+
+    fn get_voting_ability(&self) -> VotingAbility {
+        match self.is_voter() {
+            false => VotingAbility::Nothing,
+            true if self.executions.lacks_application(&self.context) => VotingAbility::BlocksOnly,
+            true => VotingAbility::Everything,
+        }
     }
 
     /// The driver adds the statistics of the network, the disk and the worker.
@@ -728,7 +745,7 @@ impl Validator {
             self.freshness.record_recent_view(recent_view);
         }
         self.readiness.update(
-            (self.is_voting(), self.is_voter()),
+            (self.is_voting(), self.get_voting_ability()),
             (&self.surveys, &self.freshness, &self.overlay.links),
             &self.chain,
             &self.context,

@@ -362,7 +362,9 @@ impl Simulation {
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
         let result = instance.call(|supervisor| {
             let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
-            Some(supervisor.get_validator_mut()?.submit(transaction.compute_id(), copy, client))
+            // The simulated application takes one unit of gas for each byte.
+            let gas_wanted = copy.payload.len() as u64;
+            Some(supervisor.get_validator_mut()?.submit(transaction.compute_id(), copy, gas_wanted, client))
         });
         self.schedule_wake(self.now_us, process);
         result

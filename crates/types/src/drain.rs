@@ -24,6 +24,11 @@ pub enum DrainError {
     ReadinessAtRisk,
     #[error("without the validator, {block_count} blocks were saved, and at least {min_count} were expected")]
     LowRate { block_count: u64, min_count: u64 },
+    #[error(
+        "without the validator, {block_count} blocks awaited their certified results: too few other applications run, \
+         agree and keep up"
+    )]
+    ResultsOverdue { block_count: u64 },
     #[error("the drain was cancelled")]
     Cancelled,
     #[error("the validator set changed during the trial")]

@@ -73,8 +73,9 @@ impl ApplicationHost {
         let ((check_sender, check), (reply, admission)) = (oneshot::channel(), oneshot::channel());
         let commands = commands.0.clone();
         self.application.check_transaction(id, transaction.clone(), move |outcome| {
-            let command = Command::Submit { id, transaction, client, reply };
-            let _ = check_sender.send(outcome.map(|_| commands.try_send(command).is_ok()));
+            let command =
+                outcome.map(|gas_wanted| Command::Submit { id, transaction, gas_wanted, client, reply });
+            let _ = check_sender.send(command.map(|command| commands.try_send(command).is_ok()));
         });
         let is_queued = wait_for_reply("the application", deadline, check).await??;
         let admission = match is_queued {

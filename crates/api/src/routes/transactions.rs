@@ -178,7 +178,7 @@ impl<'a> Wait<'a> {
                 }
                 Some(host) => host.submit_transaction(id, transaction, client, commands, deadline).await,
                 None => Ok(commands
-                    .call(deadline, |reply| Command::Submit { id, transaction, client, reply })
+                    .call(deadline, |reply| Command::Submit { id, transaction, gas_wanted: 0, client, reply })
                     .await??),
             }
         };

@@ -41,7 +41,7 @@ impl Protocol {
     fn handle_command(&mut self, command: Command) {
         self.on_command.take().into_iter().for_each(|callback| callback());
         match command {
-            Command::Submit { id, transaction, client, reply } => {
+            Command::Submit { id, transaction, client, reply, .. } => {
                 assert_eq!(id, transaction.compute_id());
                 self.submitted_ids.push(id);
                 self.clients.push(client);

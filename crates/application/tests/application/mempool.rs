@@ -69,7 +69,7 @@ fn withdrawn_transaction_is_not_rechecked_unless_it_is_sent_again() {
 #[test]
 fn commit_waits_for_a_late_recheck_whose_response_affects_no_other_transaction() {
     let (node, mock) =
-        start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = 2);
+        start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = Some(2));
     ["0", "1", "2"].iter().for_each(|payload| assert!(check_payload(&node, payload).is_ok()));
     mock.inject_fault("Recheck 1", Fault::Block);
     store_block(&node, &[]);

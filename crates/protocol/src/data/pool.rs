@@ -10,7 +10,7 @@ use std::{
 use tiercert_types::{Block, ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::{Backlog, Room};
-use crate::{budget::get_transaction_cost_us, chain::Chain, overlay::backoff::Backoff};
+use crate::{budget::get_transaction_cost_us, chain::Chain, execution::Work, overlay::backoff::Backoff};
 
 /// The memory of an entry beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 320;
@@ -52,6 +52,8 @@ pub enum Offer {
 pub struct Entry {
     pub id: Hash,
     pub transaction: Transaction,
+    /// What CheckTx returned for a local transaction, if the chain limits the gas.
+    pub gas_wanted: u64,
     /// On the inclusion clock.
     pub received_at_us: u64,
     /// The peer to which it is charged, or this validator if a client submitted it here.
@@ -73,7 +75,18 @@ impl Entry {
         received_at_us: u64,
     ) -> Self {
         let (backoff, room) = (Backoff::default(), Room::Regular);
-        Self { id, transaction, received_at_us, sender, flow, forwarder: None, offer: None, backoff, room }
+        Self {
+            id,
+            transaction,
+            gas_wanted: 0,
+            received_at_us,
+            sender,
+            flow,
+            forwarder: None,
+            offer: None,
+            backoff,
+            room,
+        }
     }
 
     /// Tells the next validator which transactions share a sender and a flow, without naming the client.
@@ -199,6 +212,8 @@ pub struct Pool {
     /// The encoded bytes of the local entries, by client and in all.
     client_bytes: BTreeMap<u64, usize>,
     local_bytes: usize,
+    /// Their gas. Each amount is below 2^64.
+    local_gas: u128,
     /// Those in [`Room::Reserve`].
     reserve_bytes: usize,
     next_entry_id: EntryId,
@@ -227,6 +242,7 @@ impl Pool {
             accounts,
             client_bytes,
             local_bytes,
+            local_gas: 0,
             reserve_bytes,
             next_entry_id,
             total_bytes,
@@ -252,6 +268,13 @@ impl Pool {
 
     pub fn has_local_entries(&self) -> bool {
         self.local_bytes > 0
+    }
+
+    pub fn get_local_work(&self) -> Work {
+        Work {
+            transaction_count: self.accounts.get(&self.own_index).map_or(0, |own| own.entry_ids.len() as u64),
+            gas: self.local_gas.try_into().unwrap_or(u64::MAX),
+        }
     }
 
     pub fn is_local(&self, id: &Hash) -> bool {
@@ -306,6 +329,7 @@ impl Pool {
         account.bytes += entry.get_size();
         self.total_bytes += entry.get_size();
         if entry.sender == self.own_index {
+            self.local_gas += u128::from(entry.gas_wanted);
             self.local_bytes += entry.transaction.get_encoded_size();
             *self.client_bytes.entry(entry.flow).or_default() += entry.transaction.get_encoded_size();
             self.reserve_bytes += entry.get_reserve_bytes();
@@ -324,6 +348,7 @@ impl Pool {
         }
         self.total_bytes -= entry.get_size();
         if entry.sender == self.own_index {
+            self.local_gas -= u128::from(entry.gas_wanted);
             self.local_bytes -= entry.transaction.get_encoded_size();
             self.reserve_bytes -= entry.get_reserve_bytes();
             let client_bytes = self.client_bytes.get_mut(&entry.flow)?;

@@ -27,6 +27,7 @@ use super::{
 use crate::{
     chain::Chain,
     config::Config,
+    execution::Work,
     keys::{Signer, Verifier},
     message::{CutPart, Hop, RegionLimit},
     overlay::{context::Context, links::Links, outbox::Outbox},
@@ -50,6 +51,8 @@ pub struct Transactions {
     config: Arc<Config>,
     /// Set with [`DataPath::Lanes`]. It replaces all that follows, apart from `pool` and the rate of the own disk.
     pub lanes: Option<Lanes>,
+    /// What the application allows for one block. Only the lanes apply it.
+    pub max_work: Work,
     pool: Pool,
     pub arrivals: Arrivals,
     pub capacity: Capacity,
@@ -69,6 +72,7 @@ impl Transactions {
         Self {
             lanes: (config.parameters.data_path == DataPath::Lanes)
                 .then(|| Lanes::new(signer, verifier, &Timeouts::new(&config))),
+            max_work: Work::UNLIMITED,
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),
             capacity: Capacity::new(&config),
@@ -92,10 +96,11 @@ impl Transactions {
     /// Sends again what this validator accepted in the `previous` epoch. The other entry validators do the same.
     pub fn continue_from(&mut self, previous: &Self, context: &Context) {
         let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
-        for (transaction, client) in previous.list_accepted() {
+        self.max_work = previous.max_work;
+        for (_, held) in previous.pool.iter().filter(|(_, entry)| entry.sender == previous.config.index) {
             let entry =
-                Entry::new(transaction.compute_id(), transaction, (self.config.index, client.0), clock_us);
-            self.accept_entry(entry, context);
+                Entry::new(held.id, held.transaction.clone(), (self.config.index, held.flow), clock_us);
+            self.accept_entry(Entry { gas_wanted: held.gas_wanted, ..entry }, context);
         }
     }
 
@@ -173,10 +178,18 @@ impl Transactions {
         )
     }
 
+    /// The lane shows the backlog of the other entry validators, and the pool what has not reached a batch.
+    fn has_execution_room(&self, is_client_idle: bool) -> bool {
+        let mut backlogs = self.lanes.iter().map(Lanes::sum_open_work).chain([self.pool.get_local_work()]);
+        self.max_work == Work::UNLIMITED
+            || backlogs.all(|backlog| backlog.has_room(self.max_work, is_client_idle))
+    }
+
     /// Accepts a client's transaction, at a validator that is ready.
     pub fn submit(
         &mut self,
         (id, transaction): (Hash, Transaction),
+        gas_wanted: u64,
         client: ClientId,
         chain: &Chain,
         context: &Context,
@@ -197,7 +210,9 @@ impl Transactions {
                 Some(total_bytes) => Window { total_bytes, unclaimed_bytes: usize::MAX, drained_bytes: 0 },
                 None => self.compute_window(size, lifetime_us, context),
             };
-        let is_open = self.pool.get_bytes(config.index) < max_bytes && !chain.get_windows().is_backlog_full();
+        let is_open = self.pool.get_bytes(config.index) < max_bytes
+            && !chain.get_windows().is_backlog_full()
+            && self.has_execution_room(backlog.client_bytes == 0);
         let Some(room) = backlog.find_room(size, &window).filter(|_| is_open) else {
             self.overloaded_until_us = context.get_deadline_us(2 * context.timeouts.inclusion_us);
             return Err(Refusal::Overloaded);
@@ -206,7 +221,9 @@ impl Transactions {
             self.claims.make_own_claim(context);
         }
         let clock_us = self.usage.get_inclusion_clock_us(context.now.monotonic_us);
-        let entry = Entry { room, ..Entry::new(id, transaction, (config.index, client.0), clock_us) };
+        let gas_wanted = if self.max_work.gas == u64::MAX { 0 } else { gas_wanted };
+        let entry =
+            Entry { room, gas_wanted, ..Entry::new(id, transaction, (config.index, client.0), clock_us) };
         self.accept_entry(entry, context);
         Ok(())
     }
@@ -312,6 +329,7 @@ impl Transactions {
                 parent,
                 slot_time_ms,
                 self.config.parameters.max_block_bytes - reserved_bytes,
+                self.max_work,
                 chain,
                 context,
             );

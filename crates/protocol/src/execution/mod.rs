@@ -9,6 +9,7 @@
 //! Each hop repeats in every view until a prepared block certifies the result. Slow applications look like a failed
 //! role, so this path reports no failure, and nothing in consensus waits for it. See `journal/execution-votes.md`.
 
+mod budget;
 mod tally;
 
 use std::collections::BTreeMap;
@@ -19,7 +20,8 @@ use tiercert_types::{
     View,
 };
 
-use self::tally::Tally;
+pub use self::budget::Work;
+use self::{budget::Throughput, tally::Tally};
 use crate::{
     chain::Chain,
     interface::ApplicationReport,
@@ -49,6 +51,7 @@ pub struct ProposedExecutions {
 #[derive(Default)]
 pub struct Executions {
     report: ApplicationReport,
+    throughput: Throughput,
     /// This and the tallies are by `app_height`.
     own_votes: BTreeMap<u64, SignedExecution>,
     shard_tallies: BTreeMap<u64, Tally>,
@@ -64,15 +67,36 @@ fn get_latest_counters(chain: &Chain) -> Option<ApplicationCounters> {
     chain.get_latest().block.commitments.application
 }
 
+/// Returns the number of uncertified blocks, if that shows the results to be overdue.
+pub fn count_overdue_results(chain: &Chain) -> Option<u64> {
+    Some(get_latest_counters(chain)?.get_uncertified_count()).filter(|&count| count >= OVERDUE_BLOCK_COUNT)
+}
+
 impl Executions {
     /// A certificate is of the epoch of the block that carries it, so the new set signs the pending results again.
     pub fn enter_epoch(self) -> Self {
-        Self { report: self.report, ..Self::default() }
+        Self { report: self.report, throughput: self.throughput, ..Self::default() }
     }
 
-    pub fn set_report(&mut self, report: ApplicationReport) {
+    pub fn set_report(&mut self, report: ApplicationReport, context: &Context) {
+        if let Some(cost) = report.last_cost.filter(|_| report.last_cost != self.report.last_cost) {
+            self.throughput.record_cost(cost, &context.timeouts);
+        }
         self.own_votes.retain(|_, signed| report.votes.contains(&signed.vote));
         self.report = report;
+    }
+
+    /// The limit of this validator's blocks.
+    pub fn get_max_work(&self) -> Work {
+        Work {
+            transaction_count: self.throughput.get_max_transaction_count(),
+            gas: self.report.max_block_gas.unwrap_or(u64::MAX),
+        }
+    }
+
+    /// Whether the chain has an application, and this node's is not ready.
+    pub fn lacks_application(&self, context: &Context) -> bool {
+        context.config.initial_app_height.is_some() && !self.report.is_ready
     }
 
     /// Refuses submissions while this node's application cannot check them, or the backlog is full and stands still.
@@ -173,7 +197,7 @@ impl Executions {
         if is_new_view {
             let others = proposers.into_iter().filter(|&proposer| proposer != config.index);
             send_votes(others, self.quorum_tallies.values().filter_map(Tally::get_sum), Hop::Direct, outbox);
-            if latest.get_uncertified_count() >= OVERDUE_BLOCK_COUNT {
+            if count_overdue_results(chain).is_some() {
                 send_votes([select_collector(view, context)], self.own_votes.values(), Hop::Direct, outbox);
             }
         }

@@ -63,6 +63,8 @@ pub enum LaneMessage {
     /// From an entry validator to its source. If it `is_blocked`, it sends more only after the next batch.
     Transactions {
         transactions: Vec<Transaction>,
+        /// The `gas_wanted` of each. A missing one is 0.
+        gas_amounts: Vec<u64>,
         is_blocked: bool,
     },
     Stripes(BatchStripes),

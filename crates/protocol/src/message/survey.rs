@@ -38,6 +38,8 @@ pub enum Fact {
     Voter,
     /// Replaces `Voter` if the signer's links have failed or are not yet tested. Only `Unreached` bounds their number.
     PartiallyConnectedVoter,
+    /// Replaces both if the chain has an application, and that of the signer is not ready.
+    VoterWithoutApplication,
     /// The signer cast no prepare vote in `view` or a later one earlier than `Timeouts::get_vote_age_us` ago.
     Recent { view: View },
     /// In a large set: the signer's links to some voters have failed, and to at most `max_count`.
@@ -55,7 +57,7 @@ impl Fact {
     }
 
     pub fn is_voter(&self) -> bool {
-        matches!(self, Self::Voter | Self::PartiallyConnectedVoter)
+        matches!(self, Self::Voter | Self::PartiallyConnectedVoter | Self::VoterWithoutApplication)
     }
 
     /// Facts are ordered by this index.
@@ -63,7 +65,7 @@ impl Fact {
         match self {
             Self::State { .. } => 0,
             Self::Clock { .. } => 1,
-            Self::Voter | Self::PartiallyConnectedVoter => 2,
+            Self::Voter | Self::PartiallyConnectedVoter | Self::VoterWithoutApplication => 2,
             Self::Recent { .. } => 3,
             Self::Unreached { .. } => 4,
         }
@@ -148,7 +150,7 @@ pub enum SurveyStep {
 impl SurveyStep {
     pub(crate) fn is_well_formed(&self, validator_count: usize) -> bool {
         let are_sets = |groups: &[AnswerGroup]| {
-            groups.len() <= 3 * MAX_GROUPS_PER_KIND + 3
+            groups.len() <= 3 * MAX_GROUPS_PER_KIND + 4
                 && groups.iter().all(|group| group.aggregate.signers.is_valid_for(validator_count))
         };
         match self {

@@ -30,7 +30,10 @@ impl AnswerTally {
                 Fact::State { highest_view, .. } => highest_view >= self.min_view,
                 Fact::Recent { view } => view == self.min_view,
                 Fact::Unreached { max_count } => Fact::from_unreached_count(max_count as usize) == Some(fact),
-                Fact::Clock { .. } | Fact::Voter | Fact::PartiallyConnectedVoter => true,
+                Fact::Clock { .. }
+                | Fact::Voter
+                | Fact::PartiallyConnectedVoter
+                | Fact::VoterWithoutApplication => true,
             };
             if matches_view && !aggregate.signers.is_empty() && aggregate.signers.is_subset(remaining) {
                 remaining.subtract(&aggregate.signers);

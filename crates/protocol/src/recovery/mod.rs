@@ -31,6 +31,7 @@ pub use self::{
     clock::ClusterClock,
     evidence_relay::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US},
     requester::ClusterStatus,
+    voters::VotingAbility,
     witnesses::{collect_evidence, list_witnesses},
 };
 use self::{
@@ -92,6 +93,10 @@ impl Surveys {
             unpaid_checks: None,
             check_account: Account::Surveys,
         }
+    }
+
+    pub fn get_voters_without_application(&self) -> &Bitmap {
+        &self.requester.voters.without_application
     }
 
     /// The validators that have lately signed that they can cast a prepare vote.
@@ -221,12 +226,12 @@ impl Surveys {
             .find_map(|(account, key)| Some((account, key.get_issue_time_us(&path.nonce)?)))
     }
 
-    /// `condition` is that of this validator, and `is_voter` whether it signs [`Fact::Voter`] if it is not behind.
+    /// `condition` is that of this validator, and `ability` selects the voter's fact that it signs if it is not behind.
     /// `unreached_count` is `None` while its links are not yet tested.
     pub fn handle_step(
         &mut self,
         (sender, step): (ValidatorIndex, SurveyStep),
-        (condition, is_voter, unreached_count): (Condition, bool, Option<usize>),
+        (condition, ability, unreached_count): (Condition, VotingAbility, Option<usize>),
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
@@ -271,8 +276,12 @@ impl Surveys {
                     // A validator that has just started does not know yet how far behind it is.
                     let is_behind =
                         condition == Condition::Recovering && environment.get_highest_view() < min_view;
-                    let voter =
-                        if unreached_count == Some(0) { Fact::Voter } else { Fact::PartiallyConnectedVoter };
+                    let voter = match (ability, unreached_count) {
+                        (VotingAbility::BlocksOnly, _) => Fact::VoterWithoutApplication,
+                        (_, Some(0)) => Fact::Voter,
+                        _ => Fact::PartiallyConnectedVoter,
+                    };
+                    let is_voter = ability != VotingAbility::Nothing;
                     facts.extend((is_voter && !is_behind).then_some(voter));
                     let is_recent =
                         condition != Condition::Recovering && prepare_votes.is_recent(min_view, context);

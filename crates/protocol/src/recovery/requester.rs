@@ -136,13 +136,14 @@ impl Requester {
         {
             self.recent_view = Some((*view, time_us));
         }
-        if (1..=2).contains(&voters.len()) && are_valid(voters) {
+        if (1..=3).contains(&voters.len()) && are_valid(voters) {
             let reports = unreached.iter().take(MAX_GROUPS_PER_KIND);
             for group in reports.filter(|&group| are_valid(std::slice::from_ref(group))).chain(voters) {
                 self.voters.record_links(group, issued_at_us);
             }
             let mut signers = Bitmap::new(config.validator_count);
             voters.iter().for_each(|group| signers.union_with(&group.aggregate.signers));
+            self.voters.record_applications(voters);
             self.voters.insert_result(&signers, issued_at_us, environment.context);
             if signers.count() >= config.threshold {
                 self.quorum_at_us = self.quorum_at_us.max(Some(issued_at_us));
@@ -183,6 +184,7 @@ impl Requester {
                 Fact::Clock { .. }
                 | Fact::Voter
                 | Fact::PartiallyConnectedVoter
+                | Fact::VoterWithoutApplication
                 | Fact::Recent { .. }
                 | Fact::Unreached { .. } => None,
             };

@@ -16,10 +16,21 @@ const LIFETIME_PERIOD_COUNT: u64 = 3;
 /// Faulty origins can cause more results. Those are joined with later ones, and expire with the earlier of the two.
 const MAX_RESULT_COUNT: usize = 16;
 
+/// What a validator can vote on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum VotingAbility {
+    Nothing,
+    /// Its application is not ready, so it signs no new results.
+    BlocksOnly,
+    Everything,
+}
+
 pub struct Voters {
     /// The signers of each result, with the monotonic time at which they stop counting. The earliest is first.
     results: VecDeque<(u64, Bitmap)>,
     signers: Bitmap,
+    /// The validators whose latest answer was [`Fact::VoterWithoutApplication`].
+    pub without_application: Bitmap,
     /// The issue time of the latest nonce that was answered.
     surveyed_at_us: Option<u64>,
     /// By validator, the latest bound that it has signed on its unreached peers, after the issue time of that survey's nonce.
@@ -34,6 +45,7 @@ impl Voters {
         Self {
             results: VecDeque::new(),
             signers: Bitmap::new(validator_count),
+            without_application: Bitmap::new(validator_count),
             surveyed_at_us: None,
             reports: vec![None; validator_count],
             unreached_counts: Vec::new(),
@@ -61,11 +73,20 @@ impl Voters {
             *report = match group.fact {
                 Fact::Voter => Some((issued_at_us, 0)).max(*report),
                 Fact::Unreached { max_count } => Some((issued_at_us, max_count)).max(*report),
-                Fact::PartiallyConnectedVoter => {
+                Fact::PartiallyConnectedVoter | Fact::VoterWithoutApplication => {
                     report.filter(|&(time_us, count)| count > 0 || time_us > issued_at_us)
                 }
                 Fact::State { .. } | Fact::Clock { .. } | Fact::Recent { .. } => return,
             };
+        }
+    }
+
+    pub fn record_applications(&mut self, voters: &[AnswerGroup]) {
+        for AnswerGroup { fact, aggregate } in voters {
+            match fact {
+                Fact::VoterWithoutApplication => self.without_application.union_with(&aggregate.signers),
+                _ => self.without_application.subtract(&aggregate.signers),
+            }
         }
     }
 

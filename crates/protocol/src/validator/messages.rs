@@ -265,7 +265,7 @@ impl Validator {
                 }
                 let condition = (
                     self.get_condition(),
-                    self.is_voter(),
+                    self.get_voting_ability(),
                     self.overlay.links.count_unreached_peers(self.surveys.get_voters(), &self.context),
                 );
                 self.surveys.handle_step(

@@ -66,6 +66,7 @@ impl Campaign {
             assembles_certificates: self.rng.random_bool(0.7),
             withholds_preliminary: self.rng.random_bool(0.3),
             proposals: match self.rng.random_range(0..31) {
+                _ if self.has_application() && self.rng.random() => FalseExecutions,
                 0..6 => Correct,
                 6 => FullBlock,
                 7..16 => Variants,
@@ -85,7 +86,7 @@ impl Campaign {
             forges_stripes: self.rng.random_bool(0.1),
             misroutes_stripes: self.rng.random_bool(0.1),
             forges_relayed_shares: self.rng.random_bool(0.1),
-            forges_execution_votes: false,
+            forges_execution_votes: self.has_application() && self.rng.random_bool(0.3),
             falsifies_delays: self.rng.random_bool(0.3),
             sends_probes: self.rng.random_bool(0.05),
             omits_voters: self.rng.random_bool(0.15),
@@ -115,6 +116,9 @@ impl Campaign {
             let gap_us = self.rng.random_range(0..max_gap_us);
             self.run_for(gap_us)?;
             self.submit_transactions();
+            if self.has_application() && self.rng.random() {
+                self.disturb_applications();
+            }
             let fault = pick(&mut self.rng, &enabled);
             let max_duration_us = pick(&mut self.rng, &[span_us / 200, span_us / 8, span_us / 4, span_us]);
             let duration_us = self.rng.random_range(0..max_duration_us);

@@ -1,5 +1,6 @@
 //! Derives a cluster and a fault schedule from a seed, and requires progress once the faults have ended.
 
+mod applications;
 mod clocks;
 mod dissemination;
 mod episodes;
@@ -32,6 +33,9 @@ pub struct Options {
     /// Use BLS12-381 in place of the mock scheme, with at most 7 validators.
     #[arg(long)]
     pub bls: bool,
+    /// Give the chain an application, and disturb its processes. `--only P6` implies it.
+    #[arg(long)]
+    pub application: bool,
     /// Ignore a broken voting rule until it breaks a promise.
     #[arg(long)]
     pub promises_only: bool,
@@ -101,7 +105,8 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     let max_block_bytes = pick(rng, &[2048, 65_536]);
     Config {
         joiner_count: 0,
-        initial_app_height: None,
+        initial_app_height: (options.application || options.only == Some(Property::P6))
+            .then(|| pick(rng, &[1, 100])),
         seed,
         // The minimum of two draws makes the regions uneven.
         regions: (0..validator_count)
@@ -146,7 +151,7 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(1);
     let mut config = draw_config(seed, options, &mut rng);
-    let has_load = load::configure_load(&mut config);
+    let has_load = config.initial_app_height.is_none() && load::configure_load(&mut config);
     if !has_load && config.byzantine.len() >= 3 && rng.random_bool(0.05) {
         config.block_interval_ms = 60_000;
     }
@@ -236,6 +241,9 @@ impl Campaign {
                 println!("{time_us} {process} -> {recipients:?} {message:?}");
             }));
         }
+        if self.has_application() {
+            return self.run_with_applications();
+        }
         self.run_clock_episode()?;
         self.configure_processes();
         self.inject_faults()?;
@@ -281,6 +289,10 @@ impl Campaign {
             }
         }
         self.simulation.finish()
+    }
+
+    fn has_application(&self) -> bool {
+        self.simulation.config.initial_app_height.is_some()
     }
 
     fn draw_flood(&mut self) -> Flood {

@@ -75,7 +75,7 @@ impl Campaign {
     }
 
     /// Each of f consecutive faulty proposers may cost the longest view timeout.
-    fn get_progress_timeout_us(&self) -> u64 {
+    pub(super) fn get_progress_timeout_us(&self) -> u64 {
         let fault_bound = self.fault_bound as u64;
         (60 + 15 * fault_bound) * SECOND
             + (8 + 2 * fault_bound)
@@ -83,7 +83,7 @@ impl Campaign {
                 * MILLISECOND
     }
 
-    fn list_running(&self) -> Vec<ProcessId> {
+    pub(super) fn list_running(&self) -> Vec<ProcessId> {
         self.list_processes(|simulation, process| {
             simulation.is_correct(process) && simulation.get_state(process).is_some()
         })

@@ -1,6 +1,6 @@
 //! Stands in for the application of each process and its executor.
 
-use tiercert_protocol::{ApplicationReport, Input};
+use tiercert_protocol::{ApplicationReport, ExecutionCost, Input};
 use tiercert_types::{ApplicationCounters, Execution, ExecutionVote, Hash, Level, MAX_UNCERTIFIED_COUNT};
 
 use super::{Event, Simulation};
@@ -9,15 +9,29 @@ use crate::{MILLISECOND, ProcessId};
 #[derive(Clone, Copy, Debug)]
 pub struct ApplicationBehavior {
     pub is_running: bool,
-    /// The time for one block.
+    /// The time for an empty block, and for each transaction.
     pub execution_us: u64,
+    pub transaction_us: u64,
+    pub max_block_gas: Option<u64>,
     /// Applications of different versions return different results.
     pub version: u8,
 }
 
 impl Default for ApplicationBehavior {
     fn default() -> Self {
-        Self { is_running: true, execution_us: 10 * MILLISECOND, version: 0 }
+        Self {
+            is_running: true,
+            execution_us: 10 * MILLISECOND,
+            transaction_us: 0,
+            max_block_gas: None,
+            version: 0,
+        }
+    }
+}
+
+impl ApplicationBehavior {
+    fn compute_duration_us(&self, transaction_count: u32) -> u64 {
+        self.execution_us + self.transaction_us * u64::from(transaction_count)
     }
 }
 
@@ -41,6 +55,17 @@ impl Simulation {
         application.behavior = behavior;
         application.votes.truncate(matching_count);
         self.poll_application(process);
+    }
+
+    /// Restarts the application of `process` with the default behavior, and with the last certified state of another node.
+    pub fn restore_application(&mut self, process: ProcessId) {
+        let mut last_hash = self.genesis.chain_id;
+        let votes = self.iter_certified_executions().map(|execution| ExecutionVote {
+            previous_hash: std::mem::replace(&mut last_hash, execution.compute_hash()),
+            execution: execution.clone(),
+        });
+        self.processes[process].application.votes = votes.collect();
+        self.restart_application(process, ApplicationBehavior::default());
     }
 
     /// Those of the last block that any validator has delivered.
@@ -77,14 +102,22 @@ impl Simulation {
         else {
             return;
         };
-        let mut report = ApplicationReport::default();
+        let max_block_gas = self.processes[process].application.behavior.max_block_gas;
+        let mut report = ApplicationReport { max_block_gas, ..Default::default() };
         if let Some(block_count) = self.count_executable_blocks(process) {
             let Application { behavior, votes, executing_instance_id, .. } =
                 &mut self.processes[process].application;
             report.is_ready = votes.len() + MAX_UNCERTIFIED_COUNT as usize >= block_count;
             report.votes = votes[votes.len().saturating_sub(MAX_UNCERTIFIED_COUNT as usize)..].to_vec();
+            report.last_cost = votes.last().map(|ExecutionVote { execution, .. }| ExecutionCost {
+                app_height: execution.app_height,
+                transaction_count: execution.transaction_count,
+                duration_us: behavior.compute_duration_us(execution.transaction_count),
+            });
             if votes.len() < block_count && executing_instance_id.replace(instance_id) != Some(instance_id) {
-                let end_us = self.now_us + behavior.execution_us;
+                let behavior = *behavior;
+                let vote = self.execute_next_block(process).expect("a block awaits its execution");
+                let end_us = self.now_us + behavior.compute_duration_us(vote.execution.transaction_count);
                 self.schedule(end_us, process, Event::Executed);
             }
         }

@@ -1,5 +1,7 @@
 //! The certification of an application's results. The checker judges every final block by P6.
 
+use std::collections::HashSet;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_protocol::{Hop, Message};
@@ -7,9 +9,9 @@ use tiercert_sim::{
     ApplicationBehavior, Config, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
     Violation,
 };
-use tiercert_types::{ApplicationCounters, Level, Parameters, Refusal};
+use tiercert_types::{ApplicationCounters, ClientId, DrainError, Hash, Level, Parameters, Refusal};
 
-use crate::support::*;
+use crate::{drain_operator::Operator, support::*};
 
 const INITIAL_HEIGHT: u64 = 100;
 
@@ -229,6 +231,7 @@ fn certification_resumes_after_random_restarts_of_validators_and_applications() 
                         is_running: rng.random_bool(0.8),
                         execution_us: rng.random_range(1..800) * MILLISECOND,
                         version: rng.random_bool(0.3).into(),
+                        ..Default::default()
                     };
                     simulation.restart_application(process, behavior);
                 }
@@ -245,4 +248,194 @@ fn certification_resumes_after_random_restarts_of_validators_and_applications() 
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn drain_fails_without_a_refusal_if_results_need_the_validator() -> TestResult {
+    let diverging = ApplicationBehavior { version: 1, ..Default::default() };
+    let dead = ApplicationBehavior { is_running: false, ..Default::default() };
+    for (validator_count, faulty_count, behavior) in [(4, 1, dead), (7, 2, diverging), (43, 14, dead)] {
+        let mut operator = Operator::new(start_with_application(Config::new(validator_count))?);
+        restart_applications(&mut operator.simulation, 0..faulty_count, behavior);
+        operator.run_for(5 * SECOND)?;
+        let needed = validator_count - 1;
+        operator.apply_conditions = Box::new(move |simulation| {
+            assert_eq!(submit_transaction(simulation, needed - 1), Ok(()), "{validator_count} validators")
+        });
+        assert!(matches!(operator.drain_validator(needed)?, Err(DrainError::ResultsOverdue { .. })));
+        operator.run_for(5 * SECOND)?;
+        assert_eq!(operator.drain_validator(0)?, Ok(()));
+        operator.simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn quorum_margin_counts_only_validators_whose_application_is_ready() -> TestResult {
+    let mut simulation = start_with_application(Config::new(7))?;
+    for stopped_count in [1, 2, 3, 0] {
+        restart_applications(&mut simulation, 0..7, ApplicationBehavior::default());
+        stop_applications(&mut simulation, 0..stopped_count);
+        simulation.run_for(10 * SECOND)?;
+        for process in 0..7 {
+            let health = simulation.get_validator(process).unwrap().get_health();
+            let down_processes = Vec::from_iter(health.down_validators.iter().map(|index| index.as_usize()));
+            assert_eq!(down_processes, Vec::from_iter(0..stopped_count));
+            assert_eq!((health.quorum_margin, health.not_ready_reason), (2 - stopped_count as i64, None));
+        }
+    }
+    simulation.finish()
+}
+
+/// One client at each of `entries` offers `rate` transactions of 100 bytes a second, and from `settling_s` on a light
+/// client one a second.
+/// Returns the accepted ids of each of the former, all of which become final within 10 s of the end.
+fn apply_overload(
+    simulation: &mut Simulation,
+    entries: &[ProcessId],
+    rate: u64,
+    (settling_s, duration_s): (u64, u64),
+) -> Result<Vec<Vec<Hash>>, Violation> {
+    let (mut accepted_ids, mut light_ids) = (vec![Vec::new(); entries.len()], Vec::new());
+    for number in 0..rate * duration_s {
+        for (&entry, ids) in entries.iter().zip(&mut accepted_ids) {
+            let transaction = simulation.create_transaction(100, 60_000);
+            match simulation.submit(entry, &transaction).unwrap() {
+                Ok(()) => ids.push(transaction.compute_id()),
+                Err(refusal) => assert_eq!(refusal, Refusal::Overloaded),
+            }
+        }
+        if number % rate == 0 && number / rate >= settling_s {
+            let transaction = simulation.create_transaction(100, 60_000);
+            assert_eq!(simulation.submit_as(ClientId(1 + number), entries[0], &transaction), Some(Ok(())));
+            light_ids.push(transaction.compute_id());
+        }
+        simulation.run_for(SECOND / rate)?;
+    }
+    simulation.wait_until("the accepted transactions are final", 10 * SECOND, |simulation| {
+        accepted_ids.iter().flatten().chain(&light_ids).all(|id| simulation.is_included(id))
+    })?;
+    Ok(accepted_ids)
+}
+
+fn list_transaction_counts(simulation: &Simulation, first_index: usize) -> Vec<u32> {
+    simulation.get_chain()[first_index..].iter().map(|block| block.header.transaction_count).collect()
+}
+
+#[track_caller]
+fn assert_order(simulation: &Simulation, expected: &[Hash]) {
+    let included = simulation.get_chain().iter().flat_map(|block| &block.transaction_ids);
+    let expected_ids = HashSet::<_>::from_iter(expected);
+    assert!(included.filter(|id| expected_ids.contains(id)).eq(expected), "the order has changed");
+}
+
+#[test]
+fn blocks_keep_to_max_block_gas_and_the_excess_is_refused() -> TestResult {
+    let mut simulation = start_with_application(Config::new(13))?;
+    let behavior = ApplicationBehavior { max_block_gas: Some(3050), ..Default::default() };
+    restart_applications(&mut simulation, 0..13, behavior);
+    simulation.run_for(SECOND)?;
+    let first_index = simulation.get_chain().len();
+    let accepted_ids = apply_overload(&mut simulation, &[0, 6, 12], 100, (0, 20))?;
+    let counts = list_transaction_counts(&simulation, first_index);
+    assert!(counts.iter().all(|&count| count <= 30) && counts[3..40] == [30; 37], "{counts:?}");
+    for ids in accepted_ids {
+        assert!((300..700).contains(&ids.len()), "an entry validator accepted {} transactions", ids.len());
+        assert_order(&simulation, &ids);
+    }
+    simulation.finish()
+}
+
+#[test]
+fn transaction_with_the_gas_of_a_whole_block_is_not_starved_by_other_lanes() -> TestResult {
+    let mut simulation = start_with_application(Config::new(13))?;
+    let behavior = ApplicationBehavior { max_block_gas: Some(3000), ..Default::default() };
+    restart_applications(&mut simulation, 0..13, behavior);
+    simulation.run_for(SECOND)?;
+    let large = simulation.create_transaction(3000, 60_000);
+    for number in 0..100 {
+        assert_eq!(submit_transaction(&mut simulation, 0), Ok(()));
+        if number == 30 {
+            assert_eq!(simulation.submit(11, &large), Some(Ok(())));
+        }
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    assert!(simulation.is_included(&large.compute_id()));
+    simulation.finish()
+}
+
+#[test]
+fn blocks_keep_to_what_the_application_executes_in_400_ms_and_the_excess_is_refused() -> TestResult {
+    let mut simulation = start_with_application(Config::new(13))?;
+    for (transaction_us, expected_count) in [(4 * MILLISECOND, 97), (2 * MILLISECOND, 195)] {
+        restart_applications(
+            &mut simulation,
+            0..13,
+            ApplicationBehavior { transaction_us, ..Default::default() },
+        );
+        let first_index = simulation.get_chain().len();
+        // The blocks before the first two slow ones fill the backlog, which refuses everyone.
+        let accepted_ids = apply_overload(&mut simulation, &[0, 6, 12], 200, (15, 30))?;
+        let counts = list_transaction_counts(&simulation, first_index);
+        let expected_counts = expected_count - 2..=expected_count + 2;
+        assert!(counts[30..58].iter().all(|count| expected_counts.contains(count)), "{counts:?}");
+        let counters = simulation.get_chain()[first_index + 57].commitments.application.unwrap();
+        assert!(counters.get_uncertified_count() <= 3, "{counters:?}");
+        assert!(accepted_ids.iter().all(|ids| ids.len() < 5000));
+    }
+    simulation.finish()
+}
+
+#[test]
+fn neither_slow_empty_blocks_nor_one_slow_block_limit_the_transactions() -> TestResult {
+    let mut simulation = start_with_application(Config::new(4))?;
+    let mut behavior = ApplicationBehavior { execution_us: 450 * MILLISECOND, ..Default::default() };
+    restart_applications(&mut simulation, 0..4, behavior);
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(apply_overload(&mut simulation, &[0], 500, (0, 10))?[0].len(), 5000);
+    for execution_us in [10, 2000, 10].map(|time_ms| time_ms * MILLISECOND) {
+        behavior.execution_us = 10 * MILLISECOND;
+        behavior.transaction_us = execution_us / 4;
+        restart_applications(&mut simulation, 0..4, behavior);
+        (0..4).for_each(|_| assert_eq!(submit_transaction(&mut simulation, 0), Ok(())));
+        simulation.run_for(5 * SECOND)?;
+    }
+    restart_applications(&mut simulation, 0..4, ApplicationBehavior::default());
+    assert_eq!(apply_overload(&mut simulation, &[0], 2000, (0, 2))?[0].len(), 4000);
+    simulation.finish()
+}
+
+/// Every validator but the sender's own fails once, so each role on the path of its transactions does.
+#[test]
+fn nonces_of_a_sender_keep_their_order_through_every_failover_and_a_change_of_the_set() -> TestResult {
+    let regions = (0..10).map(|node| node % 3).collect();
+    let mut simulation = start_with_application(Config { regions, joiner_count: 3, ..Config::new(0) })?;
+    let mut accepted_ids = Vec::new();
+    let mut submit_for = |simulation: &mut Simulation, duration_us: u64| -> TestResult {
+        for _ in 0..duration_us / (10 * MILLISECOND) {
+            let transaction = simulation.create_transaction(100, 60_000);
+            if simulation.submit(0, &transaction) == Some(Ok(())) {
+                accepted_ids.push(transaction.compute_id());
+            }
+            simulation.run_for(10 * MILLISECOND)?;
+        }
+        Ok(())
+    };
+    for process in 1..7 {
+        if process % 2 == 0 {
+            simulation.crash(process)
+        } else {
+            simulation.pause(process)
+        }
+        submit_for(&mut simulation, 4 * SECOND)?;
+        simulation.start(process);
+        simulation.resume(process);
+        submit_for(&mut simulation, 2 * SECOND)?;
+    }
+    simulation.start_change(&[9, 8, 7, 3, 2, 1, 0], Parameters::default());
+    submit_for(&mut simulation, 15 * SECOND)?;
+    simulation.run_for(5 * SECOND)?;
+    assert!(simulation.get_epoch() == 1 && accepted_ids.len() > 4500, "{} were accepted", accepted_ids.len());
+    assert_order(&simulation, &accepted_ids);
+    simulation.finish()
 }

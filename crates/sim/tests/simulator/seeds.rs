@@ -25,6 +25,11 @@ fn promises_hold_under_random_faults_with_real_bls() {
 }
 
 #[test]
+fn promises_hold_under_random_faults_with_slow_dead_and_diverging_applications() {
+    assert_seeds_pass(0..150, Options { application: true, ..Options::default() });
+}
+
+#[test]
 fn same_seed_gives_the_same_trace() {
     let run = |seed| run_seed(seed, Options::default()).unwrap();
     let summaries: Vec<_> = (0..30).map(run).collect();

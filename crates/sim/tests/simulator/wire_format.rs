@@ -18,7 +18,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "9be34f4236e9d7e304a320515787f7048f8b53e0fe014336544862298dcbd218"),
+    (5, "040b14085ac255975e7a235e2fbc451c686cb8e6ff685bc4097d6d06aeeb7c61"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -29,6 +29,7 @@ fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep
         Fact::Clock { wall_us: 5 },
         Fact::Voter,
         Fact::PartiallyConnectedVoter,
+        Fact::VoterWithoutApplication,
         Fact::Recent { view: View(7) },
         Fact::Unreached { max_count: 10 },
     ]);
@@ -68,7 +69,11 @@ fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 5] {
     let (batch, stripes) =
         (Arc::new(SignedBatchHeader { header, signature: ByteArray([8; _]) }), [0].into_iter().collect());
     [
-        LaneMessage::Transactions { transactions: vec![transaction.clone()], is_blocked: true },
+        LaneMessage::Transactions {
+            transactions: vec![transaction.clone()],
+            gas_amounts: vec![3],
+            is_blocked: true,
+        },
         LaneMessage::Stripes(BatchStripes {
             batch,
             stripes: vec![(0, "batch".into())],

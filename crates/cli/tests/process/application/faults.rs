@@ -154,13 +154,19 @@ fn diverged_nodes_serve_no_result_of_their_own_and_recover_with_their_data_direc
 }
 
 #[test]
-fn application_that_is_ahead_of_a_lost_data_directory_gets_no_block_again() {
+fn lost_data_directory_repeats_no_block_and_loses_no_result() {
     let mut nodes = ApplicationCluster::start_test_application(-1);
-    nodes.execute_transaction(1, &build_transaction("first"), Level::Saved);
+    let transaction = build_transaction("first");
+    let proof = nodes.execute_transaction(FOLLOWER, &transaction, Level::Saved);
+    nodes.execute_transaction(1, &transaction, Level::Saved);
     nodes.cluster.processes.kill(&[1, FOLLOWER]);
     [1, FOLLOWER].iter().for_each(|&index| fs::remove_dir_all(nodes.get_path(index, "data")).unwrap());
     nodes.cluster.restart(&[1, FOLLOWER]);
     nodes.assert_equal_histories();
+    let path = format!("/v1/blocks/{}/results/{}", proof.execution.height, proof.result.id);
+    for index in [1, FOLLOWER] {
+        nodes.verify_result(nodes.send_with_retries(index, &path, None), &transaction, Level::Full);
+    }
 }
 
 #[test]

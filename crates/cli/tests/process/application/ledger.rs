@@ -10,8 +10,12 @@ use std::{
 use ed25519_dalek::SigningKey;
 use rustix::process::Signal;
 use serde_json::json;
+use tiercert_devnet::PortRange;
 use tiercert_ledger::{ACCOUNT_PATH, AccountKey, AccountProof, GenesisAccount, GenesisState, Transfer};
-use tiercert_types::{ApplicationState, ByteArray, ExecutionProof, Level, QueryResponse, Transaction};
+use tiercert_types::{
+    ApplicationState, ByteArray, ExecutionProof, GenesisValidator, Level, QueryResponse, ResultProof,
+    Transaction,
+};
 
 use super::cluster::{ApplicationCluster, FOLLOWER};
 use crate::support::*;
@@ -152,6 +156,76 @@ fn finality_continues_without_a_quorum_of_applications_and_balances_survive_ever
     ledger.assert_balances([877, 123]);
     let path = format!("/v1/blocks/{}/results/{}", first_proof.execution.height, first_proof.result.id);
     ledger.verify_result(ledger.send_with_retries(1, &path, None), &first_transfer, Level::Full);
+}
+
+#[test]
+fn joiner_attests_results_and_balances_agree_across_a_change_of_the_set() {
+    let (mut ledger, ports) = (ApplicationCluster::start_ledger(), PortRange::reserve(2, None).unwrap());
+    ledger.execute_transaction(FOLLOWER, &ledger.sign_transfer(100, 0), Level::Full);
+    let (workspace, joiner_url) =
+        (&ledger.cluster.workspace, format!("http://127.0.0.1:{}", ports.get_port(0)));
+    workspace.run(&format!("keygen --dir joiner --region 0 --address 127.0.0.1:{}", ports.get_port(1)));
+    let mut init = Command::new(EXECUTABLE);
+    init.args("init --dir joiner --genesis genesis.json --application-genesis app.json".split(' '))
+        .args(["--api-address", &joiner_url["http://".len()..], "--upstream", &ledger.cluster.get_api_url(1)])
+        .arg(format!(
+            "--application-command='{}' serve --address {{address}} --directory {{directory}}",
+            get_ledger_path().display()
+        ));
+    workspace.spawn_command(init).assert_exit(0, "");
+    let _joiner = workspace.spawn("node --config joiner/config.toml");
+
+    // The joiner replaces validator 3.
+    let format_entry =
+        |GenesisValidator { region, address, vote_key, transport_key, .. }: &GenesisValidator| {
+            let keys = format!("vote_key = '{vote_key}'\ntransport_key = '{}'", transport_key.unwrap());
+            format!("[[validators]]\nregion = '{region}'\naddress = '{address}'\n{keys}\n")
+        };
+    let remaining = String::from_iter(ledger.cluster.get_genesis().validators[..3].iter().map(format_entry));
+    fs::write(workspace.get_path("remaining.toml"), remaining).unwrap();
+    let connection = format!("--genesis genesis.json --endpoint {}", ledger.cluster.get_api_url(FOLLOWER));
+    workspace.run(&format!(
+        "epoch propose --roster remaining.toml joiner/roster-entry.toml --out change.json {connection}"
+    ));
+
+    // Two stopped applications leave results pending, which only the new set can certify.
+    [2, 3].into_iter().for_each(|index| ledger.signal_application(index, Signal::STOP));
+    wait_for_status(&ledger.cluster.get_api_url(0), |status| {
+        status.application.is_some_and(|own| own.app_height == own.certified_app_height + 8)
+    });
+    for index in 0..3 {
+        workspace.run(&format!(
+            "epoch approve change.json --config {}",
+            ledger.get_path(index, "config.toml").display()
+        ));
+    }
+    let execute_through_follower =
+        |workspace: &Workspace, Transaction { payload, expires_at_ms }: Transaction| {
+            let transaction =
+                format!("--payload {} --expires-at-ms {expires_at_ms}", const_hex::encode(payload));
+            let output = workspace
+                .run(&format!("submit {transaction} --result --json --timeout-ms 100000 {connection}"));
+            serde_json::from_str::<ResultProof>(&output).unwrap().execution.finality.header.epoch
+        };
+    wait_for_status(&joiner_url, |status| status.voting);
+    assert_eq!(execute_through_follower(workspace, ledger.sign_transfer(20, 1)), 1);
+
+    ledger.signal_application(2, Signal::CONT);
+    ledger.cluster.processes.kill(&[1, 3]);
+    assert_eq!(execute_through_follower(&ledger.cluster.workspace, ledger.sign_transfer(3, 2)), 1);
+    ledger.cluster.restart(&[1]);
+    for index in [0, 1, 2, FOLLOWER] {
+        ledger.wait_for_state(index, ApplicationState::Ready);
+        let arguments = format!("--endpoint {} --genesis genesis.json", ledger.cluster.get_api_url(index));
+        let query =
+            format!("query --path {ACCOUNT_PATH} --data {} --prove --json {arguments}", get_account_key(1));
+        wait_for("the balance", || {
+            let QueryResponse { execution, proof_ops, .. } =
+                serde_json::from_str(&ledger.cluster.workspace.run(&query)).unwrap();
+            let proof: AccountProof = borsh::from_slice(&proof_ops[0].data).unwrap();
+            (proof.verify(&get_account_key(1), &execution?.app_hash)?.balance == 123).then_some(())
+        });
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod ledger;
+mod limits;
 
 use std::fs;
 
@@ -18,13 +19,11 @@ fn init_accepts_only_the_application_genesis_of_the_chain() {
         ("app.json", r#"{"chain_id":"a"}"#),
         ("resaved.json", "\u{feff}{\r\n  \"chain_id\": \"a\"\r\n}\r\n"),
         ("other.json", r#"{"chain_id":"b"}"#),
-        ("gas.json", r#"{"chain_id":"a","consensus_params":{"block":{"max_gas":"5"}}}"#),
     ] {
         fs::write(workspace.get_path(name), text).unwrap();
     }
     let roster = String::from_iter((0..4).map(|index| format!(" {index}/roster-entry.toml")));
     let genesis = format!("genesis --roster{roster} --out dealer --application-genesis");
-    workspace.spawn(&format!("{genesis} gas.json")).assert_exit(2, "max_gas is 5");
     workspace.run(&format!("{genesis} app.json"));
 
     for role in ["0 --share dealer/shares/share-0.key", "follower --upstream http://127.0.0.1:9004"] {
@@ -42,7 +41,7 @@ fn init_accepts_only_the_application_genesis_of_the_chain() {
     for directory in ["0", "follower"].map(|name| workspace.get_path(name)) {
         let config = tiercert_config::NodeConfig::read(&directory.join("config.toml")).unwrap();
         let genesis = tiercert_config::read_genesis(&config.genesis).unwrap();
-        let options = config.application.unwrap().load_options(&genesis, &config.data_dir).unwrap();
+        let options = config.application.unwrap().load_options(&genesis).unwrap();
         assert_eq!(options.address.to_string(), format!("unix://{}/app.sock", directory.display()));
     }
 }

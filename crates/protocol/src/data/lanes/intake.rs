@@ -10,6 +10,7 @@ use tiercert_types::{Hash, IdHasher, ValidatorIndex};
 use super::{
     closing::MAX_BATCH_WAIT_US,
     fair_queue::FairQueue,
+    payload::collect_gas_amounts,
     recent_bytes::RecentBytes,
     source::FULL_BATCH_BYTES,
     store::{Batch, Store},
@@ -110,6 +111,10 @@ impl Intake {
 
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry) {
         self.unsent.push(entry.flow, entry.transaction.get_encoded_size(), entry_id);
+    }
+
+    pub fn get_source(&self) -> Option<ValidatorIndex> {
+        self.source
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -238,7 +243,7 @@ impl Intake {
             return;
         }
         while can_send(self) {
-            let (mut transactions, end_bytes) = (Vec::new(), self.sent.total_bytes + MAX_MESSAGE_BYTES);
+            let (mut entries, end_bytes) = (Vec::new(), self.sent.total_bytes + MAX_MESSAGE_BYTES);
             while can_send(self)
                 && self.sent.total_bytes < end_bytes
                 && let Some(entry_id) = self.unsent.pop()
@@ -246,11 +251,16 @@ impl Intake {
                 if let Some(entry) = pool.get_entry(entry_id) {
                     self.sent.push(entry_id, entry.transaction.get_encoded_size());
                     self.unbatched_ids.insert(entry.id);
-                    transactions.push(entry.transaction.clone());
+                    entries.push(entry);
                 }
             }
             let is_blocked = self.has_unsent() && !can_send(self);
-            outbox.send([source], Message::Lane(LaneMessage::Transactions { transactions, is_blocked }));
+            let transactions = entries.iter().map(|entry| entry.transaction.clone()).collect();
+            let gas_amounts = collect_gas_amounts(entries.iter().map(|entry| entry.gas_wanted));
+            outbox.send(
+                [source],
+                Message::Lane(LaneMessage::Transactions { transactions, gas_amounts, is_blocked }),
+            );
         }
         self.send_at_us =
             now_us + ((find_closing_time_us() - now_us) / 2).clamp(MIN_INTERVAL_US, MAX_INTERVAL_US);

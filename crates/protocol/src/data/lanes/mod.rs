@@ -11,6 +11,7 @@
 mod closing;
 mod fair_queue;
 mod intake;
+mod payload;
 mod recent_bytes;
 mod repair_delay;
 mod source;
@@ -22,7 +23,7 @@ use self::{
     closing::find_closing_time_us,
     intake::Intake,
     source::{FULL_BATCH_BYTES, INFORMED_VIEW_COUNT, MAX_BATCH_BYTES, Source},
-    store::Store,
+    store::{Lane, Store},
 };
 use super::{
     pool::Pool,
@@ -31,6 +32,7 @@ use super::{
 };
 use crate::{
     chain::{Chain, VIEW_WINDOW},
+    execution::Work,
     keys::{Signer, Verifier},
     message::{BatchHeader, BatchStripes, LaneMessage},
     overlay::{context::Context, outbox::Outbox},
@@ -89,9 +91,13 @@ impl Lanes {
         outbox: &mut Outbox,
     ) -> bool {
         match message {
-            LaneMessage::Transactions { transactions, is_blocked } => {
-                if transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES) {
-                    return self.source.handle_transactions(sender, transactions, is_blocked, context);
+            LaneMessage::Transactions { transactions, gas_amounts, is_blocked } => {
+                if transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
+                    && (gas_amounts.is_empty() || context.config.initial_app_height.is_some())
+                {
+                    let entries =
+                        transactions.into_iter().zip(gas_amounts.into_iter().chain(std::iter::repeat(0)));
+                    return self.source.handle_transactions(sender, entries, is_blocked, context);
                 }
                 outbox.blame_relay(sender);
             }
@@ -175,6 +181,14 @@ impl Lanes {
         }
     }
 
+    /// What the lane of this validator's source holds and no final block has.
+    pub fn sum_open_work(&self) -> Work {
+        self.intake
+            .get_source()
+            .and_then(|source| self.store.get_lane(source))
+            .map_or_else(Work::default, Lane::sum_open_work)
+    }
+
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
         self.intake.final_at_us = context.now.monotonic_us;
         self.store.settle_batches(block, chain, context);
@@ -196,7 +210,7 @@ impl Lanes {
             context,
             outbox,
         ) {
-            source.publish_batch(&transactions, store, signer, chain, context, outbox);
+            source.publish_batch(transactions, store, signer, chain, context, outbox);
         }
         source.poll_acknowledgements(store, chain, context, outbox);
     }

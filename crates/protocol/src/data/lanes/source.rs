@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_types::{Block, Transaction, ValidatorIndex, View};
+use tiercert_types::{Transaction, ValidatorIndex, View};
 
-use super::{fair_queue::FairQueue, recent_bytes::RecentBytes, store::Store};
+use super::{fair_queue::FairQueue, payload::encode_payload, recent_bytes::RecentBytes, store::Store};
 use crate::{
     chain::Chain,
     coding::StripeLayout,
@@ -51,7 +51,8 @@ struct SentBatch {
 }
 
 pub struct Source {
-    queue: FairQueue<ValidatorIndex, Transaction>,
+    /// Each transaction with its gas.
+    queue: FairQueue<ValidatorIndex, (Transaction, u64)>,
     received_at_us: u64,
     /// Whether an entry validator waits for the next batch before it sends more.
     has_blocked_entry: bool,
@@ -97,17 +98,18 @@ impl Source {
     pub fn handle_transactions(
         &mut self,
         sender: ValidatorIndex,
-        transactions: Vec<Transaction>,
+        entries: impl Iterator<Item = (Transaction, u64)>,
         is_blocked: bool,
         context: &Context,
     ) -> bool {
         let max_bytes = QUEUE_BLOCK_COUNT * context.config.parameters.max_block_bytes;
+        let gas_bytes = context.config.initial_app_height.map_or(0, |_| size_of::<u64>());
         // Half of the memory is reserved in equal parts, so that no sender displaces another.
         if self.queue.get_total_bytes() < max_bytes / 2
             || self.queue.get_flow_bytes(sender) < max_bytes / 2 / context.config.validator_count
         {
-            for transaction in transactions {
-                self.queue.push(sender, transaction.get_encoded_size(), transaction);
+            for (transaction, gas) in entries {
+                self.queue.push(sender, transaction.get_encoded_size() + gas_bytes, (transaction, gas));
             }
         }
         self.received_at_us = context.now.monotonic_us;
@@ -209,7 +211,7 @@ impl Source {
         store: &Store,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> Option<Vec<Transaction>> {
+    ) -> Option<Vec<(Transaction, u64)>> {
         let (config, timers) = (&context.config, &mut outbox.timers);
         if self.queue.is_empty() {
             return None;
@@ -245,7 +247,7 @@ impl Source {
 
     pub fn publish_batch(
         &mut self,
-        transactions: &[Transaction],
+        transactions: Vec<(Transaction, u64)>,
         store: &mut Store,
         signer: &Signer,
         chain: &Chain,
@@ -257,7 +259,7 @@ impl Source {
         let sequence = self.last_sequence.unwrap_or(context.now.wall_us) + 1;
         let own_lane = store.get_lane(config.index).filter(|_| self.last_sequence.is_some());
         self.last_sequence = Some(sequence);
-        let payload = Block::encode_transactions(transactions);
+        let payload = encode_payload(transactions);
         let (layout, stripes) =
             StripeLayout::encode_batch(&payload, &config.parameters, count_batch_relays(&config.topology));
 

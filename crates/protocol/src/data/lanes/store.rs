@@ -5,15 +5,15 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use tiercert_consensus::is_includable;
 use tiercert_types::{Block, Hash, IdHasher, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
 
-use super::repair_delay::RepairDelay;
+use super::{payload::decode_payload, repair_delay::RepairDelay};
 use crate::{
     chain::Chain,
     coding::{MAX_STRIPE_COUNT, StripeSet},
     data::{assembly::Assembly, pool::PendingIds, pulls::SpreadHistory},
+    execution::Work,
     message::{BatchId, BatchStripes, Cut, CutPart, LaneMessage, Message, Sequence, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
     timeouts::FAILURE_US,
@@ -34,9 +34,19 @@ pub struct Batch {
     pub assembly: Assembly,
     /// Set once the batch is complete.
     pub transactions: Option<Vec<(Hash, Transaction)>>,
+    /// As in [`LaneMessage::Transactions`].
+    gas_amounts: Vec<u64>,
     /// This many of the first transactions are final or expired.
     settled_count: usize,
     dropped_at_us: u64,
+}
+
+/// A transaction that a block may take.
+struct Candidate<'a> {
+    part: CutPart,
+    id: &'a Hash,
+    transaction: &'a Transaction,
+    gas: u64,
 }
 
 #[derive(Default)]
@@ -60,6 +70,19 @@ impl Lane {
             || self.batches.range(self.first_open..).count() >= MAX_OPEN_BATCH_COUNT
     }
 
+    pub fn sum_open_work(&self) -> Work {
+        let open_work = self.batches.range(self.first_open..).map(|(_, batch)| Work {
+            transaction_count: batch.transactions.as_ref().map_or(0, |all| all.len() - batch.settled_count)
+                as u64,
+            gas: batch
+                .gas_amounts
+                .iter()
+                .skip(batch.settled_count)
+                .fold(0, |sum, gas| gas.saturating_add(sum)),
+        });
+        open_work.sum()
+    }
+
     fn settle_below(&mut self, first_open: Sequence, context: &Context) {
         if first_open > self.first_open {
             for (_, batch) in self.batches.range_mut(self.first_open..first_open) {
@@ -70,7 +93,7 @@ impl Lane {
     }
 
     /// Iterates over the open transactions that a block may take without delaying its round, in their order.
-    fn iter_available(&self) -> impl Iterator<Item = (CutPart, &(Hash, Transaction))> {
+    fn iter_available(&self) -> impl Iterator<Item = Candidate<'_>> {
         let batches = (self.first_open..Sequence::MAX).map_while(|sequence| {
             let batch = self.batches.get(&sequence)?;
             let is_available = !batch.signed.header.is_limited || sequence <= self.quorum_tip;
@@ -78,8 +101,11 @@ impl Lane {
         });
         batches.flat_map(|(batch, transactions)| {
             let open = (0..).zip(transactions).skip(batch.settled_count);
-            open.map(|(index, entry)| {
-                (CutPart { id: batch.signed.header.id, indices: index..index + 1 }, entry)
+            open.map(|(index, (id, transaction))| Candidate {
+                part: CutPart { id: batch.signed.header.id, indices: index..index + 1 },
+                id,
+                transaction,
+                gas: batch.gas_amounts.get(index as usize).copied().unwrap_or(0),
             })
         })
     }
@@ -135,7 +161,14 @@ impl Store {
         lane.dropped_at_us = dropped_at_us;
         lane.batches.insert(
             id.sequence,
-            Batch { signed, assembly, transactions: None, settled_count: 0, dropped_at_us },
+            Batch {
+                signed,
+                assembly,
+                transactions: None,
+                gas_amounts: Vec::new(),
+                settled_count: 0,
+                dropped_at_us,
+            },
         );
     }
 
@@ -192,11 +225,12 @@ impl Store {
             for (sequence, _) in lane.batches.extract_if(.., |_, batch| batch.dropped_at_us <= now_us) {
                 lane.first_open = lane.first_open.max(sequence.saturating_add(1));
             }
-            for (&sequence, Batch { signed, assembly, transactions, .. }) in &mut lane.batches {
+            for (&sequence, Batch { signed, assembly, transactions, gas_amounts, .. }) in &mut lane.batches {
                 if transactions.is_none() && assembly.is_complete() {
-                    *transactions =
-                        assembly.restore_payload(context, outbox).map(|payload| decode_batch(&payload));
-                    completed.extend(transactions.is_some().then_some(signed.header.id));
+                    if let Some(payload) = assembly.restore_payload(context, outbox) {
+                        (*transactions.insert(Vec::new()), *gas_amounts) = decode_payload(&payload);
+                        completed.push(signed.header.id);
+                    }
                     assembly.record_spread(&mut self.spreads);
                 }
                 assembly.poll_sending(context, outbox);
@@ -267,11 +301,12 @@ impl Store {
         parent: &Block,
         slot_time_ms: u64,
         max_bytes: usize,
+        max_work: Work,
         chain: &Chain,
         context: &Context,
     ) -> Vec<CutPart> {
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
-        let is_eligible = |(_, (id, transaction)): &(CutPart, &(Hash, Transaction))| {
+        let is_eligible = |&Candidate { id, transaction, .. }: &Candidate| {
             is_includable(transaction.expires_at_ms, slot_time_ms)
                 && !pending_ids.contains(id)
                 && index.get_height(id, transaction.expires_at_ms).is_none()
@@ -282,25 +317,37 @@ impl Store {
         lanes.retain(|lane| !lane.is_empty());
         // What a small lane leaves of its part goes to the larger ones.
         lanes.sort_by_cached_key(|lane| {
-            lane.iter().map(|(_, entry)| entry.1.get_encoded_size()).sum::<usize>()
+            lane.iter().map(|candidate| candidate.transaction.get_encoded_size()).sum::<usize>()
         });
+        // If a lane's part is too small for its next transaction, that fits when the lane has its turn to go first.
+        if let Some(index) = (parent.header.height as usize).checked_rem(lanes.len())
+            && (lanes[index][0].gas > max_work.gas / lanes.len() as u64
+                || max_work.transaction_count < lanes.len() as u64)
+        {
+            lanes[..=index].rotate_right(1);
+        }
         let (mut parts, mut selected_ids) = (Vec::<CutPart>::new(), HashSet::<_, IdHasher>::default());
-        let (max_count, mut body_bytes) = (context.config.slots.get_max_transaction_count(), 0);
+        let max_count =
+            context.config.slots.get_max_transaction_count().min(max_work.transaction_count as usize);
+        let (mut body_bytes, mut free_gas) = (0, max_work.gas);
         for (lane_count, lane) in (1..=lanes.len()).rev().zip(lanes) {
             let end_bytes = body_bytes + (max_bytes - body_bytes) / lane_count;
-            let end_count = selected_ids.len() + (max_count - selected_ids.len()) / lane_count;
+            let end_count = selected_ids.len() + (max_count - selected_ids.len()).div_ceil(lane_count);
+            let end_free_gas = free_gas - free_gas / lane_count as u64;
             let end_part_count = parts.len() + (Cut::MAX_PART_COUNT - parts.len()) / lane_count;
-            for (part, (id, transaction)) in lane {
-                let size = transaction.get_encoded_size();
+            for Candidate { part, id, transaction, gas } in lane {
+                // Validators may differ in their limits.
+                let (size, gas) = (transaction.get_encoded_size(), gas.min(max_work.gas));
                 if body_bytes >= end_bytes
                     || body_bytes + size > max_bytes
+                    || free_gas < end_free_gas.max(gas)
                     || selected_ids.len() >= end_count
                     || parts.len() >= end_part_count
                 {
                     break;
                 }
                 if selected_ids.insert(id) {
-                    body_bytes += size;
+                    (body_bytes, free_gas) = (body_bytes + size, free_gas - gas);
                     match parts.last_mut() {
                         Some(last) if (last.id, last.indices.end) == (part.id, part.indices.start) => {
                             last.indices.end += 1
@@ -344,9 +391,4 @@ impl Store {
             }
         }
     }
-}
-
-/// All validators ignore the same malformed end.
-fn decode_batch(payload: &Bytes) -> Vec<(Hash, Transaction)> {
-    Block::decode_transactions(payload).map(|transaction| (transaction.compute_id(), transaction)).collect()
 }
