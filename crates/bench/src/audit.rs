@@ -13,7 +13,7 @@ use tiercert_types::{Hash, Height};
 
 use crate::{
     error::InputError,
-    history::{Event, Header, Recorder, find_histories, read_header},
+    history::{Acceptance, Event, Header, Recorder, find_histories, read_header},
     membership::Membership,
     output_directory::OutputDirectory,
 };
@@ -86,6 +86,11 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     for height in 1..=tip_height {
         let block = reader.read_final(Height(height))?.context("a block below the tip is missing")?.block;
         recorder.record(Event::StoredBlock(height, block.hash));
+        let tokens =
+            Vec::from_iter(block.iter_entries().filter_map(|(payload, _)| Acceptance::parse_token(payload)));
+        if !tokens.is_empty() {
+            recorder.record(Event::StoredTokens(tokens));
+        }
         for (id, expires_at_ms) in block.iter_expiries() {
             if let Some((first_height, _)) = seen.insert(*id, (height, expires_at_ms))
                 && repeat_count < MAX_RECORDED_REPEATS

@@ -1,6 +1,6 @@
 //! Which nodes can reach a quorum under a set of faults.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::{
     membership::ValidatorSet,
@@ -72,9 +72,13 @@ impl Connectivity {
                 }
             })
         };
-        let reachabilities = sides.iter().map(|side| match (side, quorum) {
+        let members = HashSet::<u32>::from_iter(set.iter_nodes());
+        let reachabilities = sides.iter().zip(0..).map(|(side, node)| match (side, quorum) {
             (None, _) => Reachability::Halted,
-            (Some(side), Some((quorum_side, _))) if receives_from(side, quorum_side) => {
+            // No partition cuts the HTTP connections through which any other node follows the chain.
+            (Some(side), Some((quorum_side, _)))
+                if !members.contains(&node) || receives_from(side, quorum_side) =>
+            {
                 Reachability::Connected
             }
             _ => Reachability::CutOff,

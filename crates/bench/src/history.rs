@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
 use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, UnexpectedExit};
 use tiercert_types::{
-    EpochProof, Finality, Genesis, Hash, Level, PublicKey, Slot,
+    Epoch, EpochProof, Finality, Genesis, Hash, Level, PublicKey, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
 };
 
@@ -92,6 +92,15 @@ pub enum Event {
     Observation(Box<Observation>),
     /// A handover that an observer has verified. It precedes this host's observations of that epoch.
     Epoch(Box<EpochProof>),
+    /// This host begins to submit the approvals of the change that starts `epoch`.
+    Approvals {
+        epoch: Epoch,
+        time_us: i64,
+    },
+    /// A node has accepted a transaction that nobody sends again.
+    Accepted(Acceptance),
+    /// The tokens of such transactions in one block on this host's longest disk.
+    StoredTokens(Vec<u64>),
     /// A validator sent something that the client library rejected.
     InvalidResponse(String),
     /// A stream delivered a certified block that does not extend the previous one.
@@ -100,6 +109,8 @@ pub enum Event {
     Transaction(u64, Outcome),
     /// The same for the resubmission through another validator.
     Duplicate(u64, Outcome),
+    /// The ordinal of a proven transaction, the latency of its verified result in units of 0.1 ms, and the result's code.
+    Executed(u64, u32, u32),
     /// The block of a verified transaction proof.
     ProvenBlock(Height, Hash),
     /// The fault with this index in the scenario is in force on this host. `time_us` is `None` at the start.
@@ -175,6 +186,28 @@ pub enum Event {
     Finished,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub validator: u32,
+    pub sent_us: i64,
+    /// It identifies the transaction, whose payload it ends.
+    pub token: u64,
+}
+
+impl Acceptance {
+    /// The time from the sending to the expiry. It is the shortest gap between blocks that can be a halt.
+    pub(crate) const LIFETIME_US: i64 = 10_000_000;
+    const PAYLOAD_PREFIX: &[u8] = b"accepted";
+
+    pub(crate) fn build_payload(&self) -> Vec<u8> {
+        [Self::PAYLOAD_PREFIX, &self.token.to_be_bytes()].concat()
+    }
+
+    pub(crate) fn parse_token(payload: &[u8]) -> Option<u64> {
+        Some(u64::from_be_bytes(payload.strip_prefix(Self::PAYLOAD_PREFIX)?.try_into().ok()?))
+    }
+}
+
 /// A finality object that an observer has verified.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Observation {
@@ -196,6 +229,10 @@ pub enum Outcome {
 
 /// The reason of a request that got no HTTP response. Every other reason is an error code of the API.
 pub const UNREACHABLE_REASON: &str = "unreachable";
+/// The reason of a transfer that was not sent, because every account of its host had one without a proof of success.
+pub(crate) const NO_ACCOUNT_REASON: &str = "no_idle_account";
+/// The error code of HTTP status 429.
+pub(crate) const OVERLOAD_REASON: &str = "overloaded";
 pub(crate) const TIMEOUT_REASON: &str = "timeout";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

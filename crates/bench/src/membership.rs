@@ -30,6 +30,10 @@ impl ValidatorSet {
         self.nodes.iter().position(|&other| other == node).map(ValidatorIndex::from_usize)
     }
 
+    pub fn contains(&self, node: u32) -> bool {
+        self.nodes.contains(&node)
+    }
+
     pub fn get_threshold(&self) -> usize {
         tiercert_types::get_threshold(self.nodes.len())
     }
@@ -84,6 +88,16 @@ impl Membership {
 
     pub fn get_latest_set(&self) -> &ValidatorSet {
         self.sets.last().expect("epoch 0 has a set")
+    }
+
+    pub fn get_latest_epoch(&self) -> Epoch {
+        Epoch(self.sets.len() as u64 - 1)
+    }
+
+    /// Whether `node` was a member, and is none of the latest epoch.
+    pub fn has_left(&self, node: u32) -> bool {
+        let (latest, earlier) = self.sets.split_last().expect("epoch 0 has a set");
+        earlier.iter().any(|set| set.contains(node)) && !latest.contains(node)
     }
 
     pub fn iter_sets(&self) -> impl Iterator<Item = (Epoch, &ValidatorSet)> {

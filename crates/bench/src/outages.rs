@@ -1,5 +1,7 @@
 //! When the cluster, or one validator, had no quorum in a recorded run.
 
+use std::ops::Range;
+
 use crate::{
     connectivity::{Connectivity, Effect, Reachability},
     history::{Event, History},
@@ -24,6 +26,10 @@ pub(crate) struct Span {
 impl Span {
     pub fn contains(&self, time_us: i64) -> bool {
         self.start_us <= time_us && self.end_us.is_none_or(|end_us| time_us < end_us)
+    }
+
+    pub fn overlaps(&self, times_us: &Range<i64>) -> bool {
+        self.start_us < times_us.end && self.end_us.is_none_or(|end_us| times_us.start < end_us)
     }
 
     /// Whether a block with this slot time can only become final after this outage.
@@ -90,20 +96,21 @@ impl Phases {
     fn new(recording: &Recording, disruptions: &[Disruption]) -> Self {
         let changes = disruptions.iter().flat_map(|other| [Some(other.span.start_us), other.span.end_us]);
         let mut times = Vec::from_iter(changes.flatten().chain([recording.get_start_us()]));
-        let epoch_starts = recording.list_epoch_starts();
-        times.extend(epoch_starts.iter().map(|&(start_us, _)| start_us.max(recording.get_start_us())));
+        times.extend(
+            recording.get_epoch_starts().iter().map(|&(start_us, _)| start_us.max(recording.get_start_us())),
+        );
         times.sort_unstable();
         times.dedup();
         let phases = times.into_iter().map(|time_us| {
             let active = disruptions.iter().filter(|disruption| disruption.span.contains(time_us));
             let effects = active.map(|disruption| (disruption.effect, &disruption.targets[..]));
-            let &(_, epoch) = epoch_starts
-                .iter()
-                .rfind(|(start_us, _)| *start_us <= time_us)
-                .expect("epoch 0 starts at i64::MIN");
             (
                 time_us,
-                Connectivity::compute(recording.plan.get_node_count(), recording.get_set(epoch), effects),
+                Connectivity::compute(
+                    recording.plan.get_node_count(),
+                    recording.get_set_at(time_us),
+                    effects,
+                ),
             )
         });
         Self(phases.collect())
@@ -120,6 +127,13 @@ impl Phases {
     pub fn list_cut_off_spans(&self, validator: u32) -> Vec<Span> {
         self.list_spans(|connectivity| {
             connectivity.reachabilities.get(validator as usize) == Some(&Reachability::CutOff)
+        })
+    }
+
+    /// Returns the spans in which `validator` is cut off or halted.
+    pub fn list_disconnected_spans(&self, validator: u32) -> Vec<Span> {
+        self.list_spans(|connectivity| {
+            connectivity.reachabilities.get(validator as usize) != Some(&Reachability::Connected)
         })
     }
 
@@ -144,9 +158,7 @@ fn describe_fault(recording: &Recording, fault: &PlannedFault) -> Option<Disrupt
 fn iter_exits(recording: &Recording, history: &History) -> impl Iterator<Item = Disruption> {
     history.events.iter().filter_map(|event| {
         let (validator, start_us) = match *event {
-            Event::Exit(ref exit) if !recording.plan.iter_followers().contains(&exit.validator) => {
-                (exit.validator, convert_to_us(exit.time_s))
-            }
+            Event::Exit(ref exit) => (exit.validator, convert_to_us(exit.time_s)),
             Event::Shutdown { validator, time_us } => (validator, time_us),
             _ => return None,
         };
@@ -188,7 +200,7 @@ fn list_unusable_links(recording: &Recording) -> Vec<Disruption> {
         for region in 0..plan.regions.len() {
             let reached = (0..plan.regions.len()).filter(|&other| is_usable([region, other]));
             let targets = Vec::from_iter(reached.flat_map(|other| plan.regions[other].clone()));
-            if targets.len() < scenario.validators {
+            if targets.len() < plan.iter_validators().len() {
                 disruptions.push(Disruption { effect: Effect::Partition(Direction::Both), span, targets });
             }
         }

@@ -55,6 +55,7 @@ pub fn format_summary(summary: &Summary) -> String {
             host.index
         )
     }));
+    lines.extend(list_epoch_lines(summary));
     lines.extend(list_fault_lines(summary));
     lines.join("\n")
 }
@@ -75,6 +76,7 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
             transactions.p99_without_timeouts_ms,
         ));
     }
+    lines.extend(summary.executions.map(|own| format_percentiles("success", &own.latency_ms, None)));
     let subscribers = &summary.subscribers;
     lines.extend(subscribers.rounds.map(|rounds| format_percentiles("subscriber", &rounds.latency_ms, None)));
     let late_ms = summary.round_rows.iter().filter_map(|round| round.late_full_ms).reduce(f64::max);
@@ -90,6 +92,9 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         "transactions: {} scheduled, {} completed, {} refused, {} timed out",
         transactions.scheduled, transactions.completed, transactions.refused, transactions.timed_out
     ));
+    lines.extend(
+        summary.executions.map(|own| format!("results: {} succeeded, {} failed", own.succeeded, own.failed)),
+    );
     lines.extend(subscribers.rounds.map(|rounds| {
         format!(
             "{} subscribers: {} rounds scheduled, {} timed out, {} reconnections",
@@ -223,6 +228,27 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
             steal_fraction.map_or(String::new(), |fraction| format!(", steal time {:.1}%", fraction * 100.0))
         ),
     ]
+}
+
+fn list_epoch_lines(summary: &Summary) -> Vec<String> {
+    let phases = tiercert_report::list_phases(summary).into_iter().map(|phase| {
+        let name = format!(
+            "{}: {} rounds, {} missed slots, full",
+            phase.label,
+            phase.rounds.len(),
+            phase.count_missed_slots()
+        );
+        format_percentiles(&name, &phase.compute_full_latency_ms(), None)
+    });
+    let epochs = summary.epochs.iter().skip(1).map(|epoch| {
+        let activation = epoch
+            .activation_s
+            .map_or("no block was observed".into(), |time_s| format!("{time_s:.1} s after the approvals"));
+        format!("epoch {} starts at height {}: {activation}", epoch.epoch, epoch.first_height)
+    });
+    let pending = (summary.pending_change_time_s)
+        .map(|time_s| format!("the change that was approved at {time_s:.1} s is UNFINISHED"));
+    phases.chain(epochs).chain(pending).collect()
 }
 
 fn list_fault_lines(summary: &Summary) -> Vec<String> {

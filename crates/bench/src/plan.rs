@@ -11,12 +11,12 @@ use tiercert_types::Hash;
 use crate::{
     error::InputError,
     hosts::Host,
-    scenario::{Fault, FaultKind, Role, Scenario},
+    scenario::{Fault, FaultKind, Role, Rosters, Scenario},
     time::convert_to_us,
 };
 
 const OBSERVERS_PER_REGION: usize = 2;
-/// The most validators of its own region, and of each other region, to which an observer fails over.
+/// The most members of one epoch in its own region, and in each other region, to which an observer fails over.
 const LOCAL_ENDPOINT_COUNT: usize = 16;
 const REMOTE_ENDPOINT_COUNT: usize = 3;
 /// With three groups, the first receives newer proofs twice without ever reaching a quorum.
@@ -26,8 +26,9 @@ pub(crate) struct Plan {
     pub scenario: Scenario,
     /// Empty for a run on one machine.
     pub hosts: Vec<Host>,
-    /// The validators of each region.
-    pub regions: Vec<Range<u32>>,
+    pub rosters: Rosters,
+    /// The validators that each region has in any epoch, ascending.
+    pub regions: Vec<Vec<u32>>,
     /// Those of the validators, and then of the followers.
     pub placements: Vec<Placement>,
     pub observers: Vec<Observer>,
@@ -71,14 +72,10 @@ impl PlannedFault {
 
 impl Plan {
     pub fn new(scenario: Scenario, hosts: Vec<Host>) -> Result<Self, InputError> {
-        let mut first_index = 0;
-        let regions = scenario.get_region_sizes().into_iter().map(|size| {
-            first_index += size as u32;
-            first_index - size as u32..first_index
-        });
-        let regions = regions.collect();
+        let (rosters, mut regions) = (scenario.plan_rosters(), vec![Vec::new(); scenario.regions.len()]);
+        (0..).zip(&rosters.regions).for_each(|(node, &region)| regions[region].push(node));
         let mut plan =
-            Self { scenario, hosts, regions, placements: vec![], observers: vec![], faults: vec![] };
+            Self { scenario, hosts, rosters, regions, placements: vec![], observers: vec![], faults: vec![] };
         plan.place_validators()?;
         plan.place_followers();
         plan.draw_observers();
@@ -103,12 +100,19 @@ impl Plan {
         self.iter_validators().filter(|&validator| self.get_placement(validator).host == host).collect()
     }
 
+    /// Iterates over the validators of all epochs.
     pub fn iter_validators(&self) -> Range<u32> {
-        0..self.scenario.validators as u32
+        0..self.rosters.regions.len() as u32
     }
 
     pub fn iter_followers(&self) -> Range<u32> {
-        self.scenario.validators as u32..(self.scenario.validators + self.scenario.followers) as u32
+        self.iter_validators().end..self.iter_validators().end + self.scenario.followers as u32
+    }
+
+    /// Returns the planned members of `epoch` in `region`.
+    pub fn list_members(&self, epoch: usize, region: usize) -> Vec<u32> {
+        let members = self.rosters.members[epoch].iter().copied();
+        members.filter(|&node| self.rosters.regions[node as usize] == region).collect()
     }
 
     /// Returns the validators and the followers of `host`.
@@ -126,7 +130,7 @@ impl Plan {
     /// Returns the validator `step` indices after `validator`, wrapping around within its region.
     pub fn find_neighbor(&self, validator: u32, step: usize) -> u32 {
         let region = &self.regions[self.get_placement(validator).region];
-        region.start + (((validator - region.start) as usize + step) % region.len()) as u32
+        region[(region.partition_point(|&other| other < validator) + step) % region.len()]
     }
 
     /// Returns the other regions, nearest first.
@@ -153,7 +157,13 @@ impl Plan {
         if let Some(host) = self.hosts.iter().find(|host| self.scenario.find_region(&host.region).is_none()) {
             return Err(InputError(format!("host {}: no region is named {:?}", host.address, host.region)));
         }
-        for (region, validators) in self.regions.iter().enumerate() {
+        // The nodes that enter one region in one epoch have consecutive indices.
+        let epochs = 0..self.rosters.members.len();
+        for (epoch, region) in
+            epochs.flat_map(|epoch| (0..self.regions.len()).map(move |region| (epoch, region)))
+        {
+            let mut validators = self.list_members(epoch, region);
+            validators.retain(|&node| node as usize >= self.placements.len());
             let name = &self.scenario.regions[region].name;
             let select_hosts = |needs_clients: bool| -> Vec<usize> {
                 let is_selected = |host: &Host| host.region == *name && (host.clients || !needs_clients);
@@ -178,9 +188,8 @@ impl Plan {
     /// Each follower runs beside the clients of its first upstream, which `ClusterSpec::add_followers` selects.
     fn place_followers(&mut self) {
         for offset in 0..self.scenario.followers {
-            let first_validator = self.regions[offset % self.regions.len()].start;
-            let upstream =
-                self.get_placement(self.find_neighbor(first_validator, offset / self.regions.len()));
+            let members = self.list_members(0, offset % self.regions.len());
+            let upstream = self.get_placement(members[offset / self.regions.len() % members.len()]);
             self.placements.push(Placement { host: upstream.client_host, ..upstream });
         }
     }
@@ -189,12 +198,12 @@ impl Plan {
         for index in 0..self.regions.len() * OBSERVERS_PER_REGION {
             let (region, mut generator) =
                 (index / OBSERVERS_PER_REGION, self.create_generator("observer", index));
-            let mut draw_validators = |region: usize| {
-                let mut validators: Vec<u32> = self.regions[region].clone().collect();
+            let mut draw_validators = |epoch: usize, region: usize| {
+                let mut validators = self.list_members(epoch, region);
                 validators.shuffle(&mut generator);
                 validators
             };
-            let mut validators = draw_validators(region);
+            let mut validators = draw_validators(0, region);
             // The first choice is on a client host, and apart from the region's other observer.
             let others = &self.observers[region * OBSERVERS_PER_REGION..];
             let rank_validator = |validator: u32| {
@@ -206,8 +215,21 @@ impl Plan {
             validators.swap(0, best_index.expect("every region has a validator"));
             validators.truncate(LOCAL_ENDPOINT_COUNT);
             for other in self.list_remote_regions(region) {
-                validators.extend(draw_validators(other).into_iter().take(REMOTE_ENDPOINT_COUNT));
+                validators.extend(draw_validators(0, other).into_iter().take(REMOTE_ENDPOINT_COUNT));
             }
+            for epoch in 1..self.rosters.members.len() {
+                for other in 0..self.regions.len() {
+                    let mut members = draw_validators(epoch, other);
+                    members.truncate(if other == region {
+                        LOCAL_ENDPOINT_COUNT
+                    } else {
+                        REMOTE_ENDPOINT_COUNT
+                    });
+                    members.retain(|member| !validators.contains(member));
+                    validators.extend(members);
+                }
+            }
+            validators.sort_by_key(|&validator| self.get_placement(validator).region != region);
             let host = self.get_placement(validators[0]).client_host;
             self.observers.push(Observer { region, host, validators });
         }
@@ -231,7 +253,7 @@ impl Plan {
             }
             let region = target.region.as_ref().and_then(|name| self.scenario.find_region(name));
             let mut candidates: Vec<u32> = match target.role {
-                None => self.iter_validators().collect(),
+                None => self.rosters.list_candidates(target, self.scenario.followers),
                 Some(Role::Observer) => {
                     self.observers.iter().map(|observer| observer.validators[0]).collect()
                 }
@@ -244,7 +266,7 @@ impl Plan {
                     && target.host.is_none_or(|host| host == placement.host)
                     && target.validator.is_none_or(|selected| selected == validator)
             });
-            let size = target.get_size(candidates.len(), self.scenario.validators);
+            let size = target.get_size(candidates.len(), self.rosters.get_reference_size(target));
             let is_drawn = target.count.is_some() || target.fraction.is_some() || target.role.is_some();
             if kind.halts_process() && is_drawn {
                 candidates

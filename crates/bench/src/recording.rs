@@ -30,6 +30,7 @@ pub struct Recording {
     pub(crate) histories: Vec<History>,
     pub(crate) membership: Membership,
     faults: AppliedFaults,
+    epoch_starts: OnceLock<Vec<(i64, Epoch)>>,
     transactions: OnceLock<Vec<RecordedTransaction>>,
 }
 
@@ -74,7 +75,7 @@ impl Recording {
     pub fn new(mut histories: Vec<History>) -> anyhow::Result<Self> {
         histories.sort_by_key(|history| (history.header.host, history.header.id));
         let first = &histories.first().context("found no history-*.jsonl.gz file")?.header;
-        for History { header, events } in &histories {
+        for History { header, .. } in &histories {
             let is_same_chain = header.genesis == first.genesis && header.first_slot == first.first_slot;
             ensure!(
                 is_same_chain && header.scenario == first.scenario && header.hosts == first.hosts,
@@ -90,25 +91,24 @@ impl Recording {
                 first.host,
                 header.host
             );
-            let validator_count = header.scenario.validators;
-            let is_valid = |event: &Event| match event {
-                Event::FaultStarted { targets, .. } => {
-                    targets.iter().all(|&index| (index as usize) < validator_count)
-                }
-                Event::Exit(exit) => (exit.validator as usize) < validator_count + header.scenario.followers,
-                Event::Shutdown { validator, .. }
-                | Event::Disk { validator, .. }
-                | Event::DiskAtKill { validator, .. } => (*validator as usize) < validator_count,
-                _ => true,
-            };
+        }
+        let plan = Arc::new(Plan::new(first.scenario.clone(), first.hosts.clone())?);
+        let (validator_count, node_count) = (first.genesis.validators.len(), plan.get_node_count());
+        let is_valid = |event: &Event| match event {
+            Event::FaultStarted { targets, .. } => targets.iter().all(|&node| (node as usize) < node_count),
+            Event::Exit(exit) => (exit.validator as usize) < node_count,
+            Event::Shutdown { validator, .. }
+            | Event::Disk { validator, .. }
+            | Event::DiskAtKill { validator, .. } => (*validator as usize) < node_count,
+            _ => true,
+        };
+        for History { header, events } in &histories {
             ensure!(
                 events.iter().all(is_valid),
                 "an event of host {} names an unknown validator",
                 header.host
             );
         }
-        let plan = Arc::new(Plan::new(first.scenario.clone(), first.hosts.clone())?);
-        let (validator_count, node_count) = (first.genesis.validators.len(), plan.get_node_count());
         ensure!(
             (1..=node_count).contains(&validator_count),
             "the genesis has {validator_count} validators, and the scenario has {node_count} nodes"
@@ -123,7 +123,14 @@ impl Recording {
         }
         let histories = remove_copies(histories)?;
         let faults = AppliedFaults::collect(&plan, &histories);
-        Ok(Self { plan, histories, membership, faults, transactions: OnceLock::new() })
+        Ok(Self {
+            plan,
+            histories,
+            membership,
+            faults,
+            epoch_starts: OnceLock::new(),
+            transactions: OnceLock::new(),
+        })
     }
 
     /// Returns the header of one history. Only its host's own fields differ from those of the others.
@@ -159,7 +166,21 @@ impl Recording {
 
     /// Returns the time from which each epoch's set decides finality: when an observer first had the full certificate of
     /// the previous epoch's last block, or else the slot of that block.
-    pub(crate) fn list_epoch_starts(&self) -> Vec<(i64, Epoch)> {
+    pub(crate) fn get_epoch_starts(&self) -> &[(i64, Epoch)] {
+        self.epoch_starts.get_or_init(|| self.list_epoch_starts())
+    }
+
+    pub(crate) fn get_set_at(&self, time_us: i64) -> &ValidatorSet {
+        let start = self.get_epoch_starts().iter().rfind(|(start_us, _)| *start_us <= time_us);
+        self.get_set(start.expect("epoch 0 starts at i64::MIN").1)
+    }
+
+    /// Whether `node` is a member at both ends of `times_us`. No node returns after it has left.
+    pub(crate) fn is_member_during(&self, node: u32, times_us: &Range<i64>) -> bool {
+        [times_us.start, times_us.end].into_iter().all(|time_us| self.get_set_at(time_us).contains(node))
+    }
+
+    fn list_epoch_starts(&self) -> Vec<(i64, Epoch)> {
         let mut proofs = list_epoch_proofs(&self.histories);
         proofs.dedup_by_key(|proof| proof.epoch);
         let starts = proofs.into_iter().map(|proof| {
@@ -251,7 +272,14 @@ impl Recording {
         });
         let (plan, histories) = (self.plan.clone(), Vec::from_iter(histories));
         let faults = AppliedFaults::collect(&plan, &histories);
-        Self { plan, histories, membership: self.membership.clone(), faults, transactions: OnceLock::new() }
+        Self {
+            plan,
+            histories,
+            membership: self.membership.clone(),
+            faults,
+            epoch_starts: OnceLock::new(),
+            transactions: OnceLock::new(),
+        }
     }
 
     /// Returns when a fault next restarted `validator` after `time_us`.

@@ -60,7 +60,7 @@ impl Iterator for Schedule<'_> {
 
 /// Returns the part of the base load that enters at each validator, from a sample.
 pub(crate) fn estimate_entry_shares(plan: &Plan) -> Vec<f64> {
-    let (mut arrivals, mut shares) = (Arrivals::new(plan, None), vec![0.0; plan.scenario.validators]);
+    let (mut arrivals, mut shares) = (Arrivals::new(plan, None), vec![0.0; plan.iter_validators().len()]);
     (0..ENTRY_SAMPLE_COUNT)
         .for_each(|_| shares[arrivals.draw_entry() as usize] += 1.0 / f64::from(ENTRY_SAMPLE_COUNT));
     shares

@@ -40,6 +40,10 @@ pub struct DevnetArguments {
     /// The number of validators, from 4 to 4000 [default: that of DIR, else of the scenario, else 10].
     #[arg(long, value_name = "N")]
     validators: Option<usize>,
+    /// The number of further nodes with keys, which follow the chain until `epoch propose` and `approve` add them. For
+    /// indices and ports, N includes them [default: that of DIR, else 0].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=MAX_FOLLOWER_COUNT as i64))]
+    joiners: Option<u16>,
     /// The number of followers. Follower j gets the index N+j and the API port P+2N+j [default: that of DIR, else of the scenario, else 0].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=MAX_FOLLOWER_COUNT as i64))]
     followers: Option<u16>,
@@ -52,7 +56,7 @@ pub struct DevnetArguments {
     /// The directory of the chain. If it holds one already, that chain resumes.
     #[arg(long, default_value = "devnet")]
     dir: PathBuf,
-    /// Take the regions, delays, block interval and combine settings from this scenario.
+    /// Take the regions, delays, block interval, application and combine settings from this scenario.
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
     /// Validator i of N gets the API port P+i and the peer port P+N+i [default: any free range].
@@ -74,7 +78,9 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
     if let Some(spec) = &stored_spec {
         check_resumption(&arguments, &scenario, spec).map_err(BadInput::wrap)?;
     }
-    let validator_count = stored_spec.as_ref().map_or(scenario.validators, |spec| spec.validators.len());
+    let joiner_count = usize::from(arguments.joiners.unwrap_or(0));
+    let validator_count =
+        stored_spec.as_ref().map_or(scenario.validators + joiner_count, |spec| spec.validators.len());
     let requested_count = arguments.followers.map_or(scenario.followers, usize::from);
     let follower_count = stored_spec.as_ref().map_or(requested_count, |spec| spec.followers.len());
     let node_count = validator_count + follower_count;
@@ -86,8 +92,8 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
         );
     }
     let base_port = stored_spec.as_ref().map_or(arguments.base_port, get_base_port);
-    let mut application =
-        stored_spec.as_ref().map_or_else(|| build_application(&arguments), |spec| spec.application.clone());
+    let requested_application = build_application(&arguments, &scenario);
+    let mut application = stored_spec.as_ref().map_or(requested_application, |spec| spec.application.clone());
     let needs_ports =
         application.as_ref().is_some_and(|application| ApplicationSpec::needs_ports(&application.command));
     let node_port_count = 2 * validator_count + follower_count;
@@ -107,11 +113,13 @@ pub fn run_devnet(arguments: DevnetArguments) -> anyhow::Result<()> {
             "creating {validator_count} validators with share width {share_width} in {}",
             arguments.dir.display()
         );
-        let mut spec = ClusterSpec {
-            share_width,
-            application,
-            ..ClusterSpec::new_local(scenario.assign_regions(), &ports)
-        };
+        let mut regions = scenario.assign_regions();
+        regions.extend(scenario.regions.iter().cycle().take(joiner_count).map(|region| region.name.clone()));
+        let mut spec = ClusterSpec { share_width, application, ..ClusterSpec::new_local(regions, &ports) };
+        if joiner_count > 0 {
+            let rosters = [scenario.validators, validator_count].map(|count| (0..count as u32).collect());
+            spec.set_rosters(rosters.into(), &spec.list_local_api_urls());
+        }
         spec.add_local_followers(
             (0..follower_count).map(|offset| ports.get_port(2 * validator_count + offset)),
         );
@@ -158,15 +166,20 @@ fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
     if !scenario.faults.is_empty() {
         warn!("devnet applies neither the faults nor the load of a scenario; `bench run` does");
     }
+    if !scenario.changes.is_empty() {
+        warn!(
+            "devnet does not apply the changes of a scenario: use --joiners and `epoch propose`, or `bench run`"
+        );
+    }
     if scenario.network.is_emulated() {
         warn!("devnet injects the delays above TCP; only `bench run` applies network.emulate_packets");
     }
     Ok(scenario)
 }
 
-fn build_application(arguments: &DevnetArguments) -> Option<ApplicationSpec> {
-    let (genesis, command) = (arguments.application_genesis.clone(), arguments.application_command.clone()?);
-    Some(ApplicationSpec { genesis, command, base_port: None })
+fn build_application(arguments: &DevnetArguments, scenario: &Scenario) -> Option<ApplicationSpec> {
+    let Some(command) = arguments.application_command.clone() else { return scenario.get_application_spec() };
+    Some(ApplicationSpec { genesis: arguments.application_genesis.clone(), command, base_port: None })
 }
 
 fn get_base_port(spec: &ClusterSpec) -> Option<u16> {
@@ -190,16 +203,21 @@ fn check_resumption(
     scenario: &Scenario,
     spec: &ClusterSpec,
 ) -> anyhow::Result<()> {
-    let validator_count = spec.validators.len();
+    let validator_count = spec.count_genesis_validators();
+    let joiner_count = spec.validators.len() - validator_count;
     let is_count_given = arguments.validators.is_some() || arguments.scenario.is_some();
-    let is_scenario_matching =
-        spec.validators.iter().map(|validator| &validator.region).eq(&scenario.assign_regions())
-            && spec.network == scenario.network.get_injected_spec()
-            && spec.parameters == scenario.parameters
-            && spec.block_interval_ms == scenario.block_interval_ms
-            && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);
+    let is_scenario_matching = spec.validators[..validator_count]
+        .iter()
+        .map(|validator| &validator.region)
+        .eq(&scenario.assign_regions())
+        && spec.network == scenario.network.get_injected_spec()
+        && spec.parameters == scenario.parameters
+        && spec.block_interval_ms == scenario.block_interval_ms
+        && scenario.combine.share_width.is_none_or(|width| width == spec.share_width);
     let conflict = if is_count_given && scenario.validators != validator_count {
         format!("{validator_count} validators, not {}", scenario.validators)
+    } else if let Some(count) = arguments.joiners.filter(|&count| usize::from(count) != joiner_count) {
+        format!("{joiner_count} joiners, not {count}")
     } else if let Some(count) =
         arguments.followers.filter(|&count| usize::from(count) != spec.followers.len())
     {
@@ -208,7 +226,7 @@ fn check_resumption(
         && requested != stored
     {
         format!("base port {stored}, not {requested}")
-    } else if let Some(requested) = build_application(arguments)
+    } else if let Some(requested) = build_application(arguments, scenario)
         && !is_same_application(&requested, spec, &arguments.dir)?
     {
         "no application, or one with another command or genesis".to_owned()

@@ -15,6 +15,7 @@ use std::{
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
+use tiercert_types::{Role, State};
 
 use crate::{Error, Exit, Layout, LocalNode, Result, fetch_status, is_ready, process::start_spawn};
 
@@ -251,12 +252,15 @@ impl Cluster {
         remaining_indices
     }
 
-    /// Returns the highest saved height of a few voting validators, spread over the indices.
+    /// Returns the highest saved height of a few voting validators or ready followers, spread over the indices.
     fn fetch_saved_height(&self) -> Option<u64> {
         let step = self.children.len().div_ceil(STATUS_SAMPLE_COUNT).max(1);
         let sample = self.children.keys().step_by(step);
         let statuses = sample.filter_map(|&index| fetch_status(&self.layout.get_node(index).api_url));
-        statuses.filter(|status| status.voting).map(|status| status.saved_height).max()
+        statuses
+            .filter(|status| status.voting || (status.role == Role::Follower && status.state == State::Ready))
+            .map(|status| status.saved_height)
+            .max()
     }
 
     fn send_signal(&self, indices: &[u32], signal: Signal) {

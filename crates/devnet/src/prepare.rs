@@ -1,10 +1,12 @@
 //! Writes the files of a development cluster:
 //!
 //! ```text
-//! genesis.json, app.json
-//! validators/INDEX/{config.toml, vote.key, transport.key, share.key, node.log, data/}
+//! genesis.json, app.json, joiners.json
+//! validators/INDEX/{config.toml, vote.key, transport.key, share.key, roster-entry.toml, node.log, data/}
 //! followers/INDEX/{config.toml, node.log, data/}
 //! ```
+//!
+//! A joiner is among the validators, and has no `share.key`.
 
 use std::{
     collections::BTreeMap,
@@ -16,16 +18,18 @@ use std::{
 use rayon::prelude::*;
 use tiercert_config::{
     APPLICATION_GENESIS_FILE, ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig,
-    GENESIS_FILE, Keys, NodeConfig, create_genesis, install_follower, install_validator, read_genesis,
-    replace_json, replace_public_file, write_with_one_sync,
+    GENESIS_FILE, Keys, NodeConfig, RosterEntry, create_genesis, install_follower, install_joiner,
+    install_roster_entry, install_validator, read_genesis, read_json, replace_json, replace_public_file,
+    write_with_one_sync,
 };
-use tiercert_types::{Genesis, Hash};
+use tiercert_types::{Genesis, GenesisValidator, Hash};
 
 use crate::{ApplicationSpec, ClusterSpec, Error, Result, spec::format_api_url};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
 pub(crate) const VALIDATORS_DIRECTORY: &str = "validators";
 pub(crate) const FOLLOWERS_DIRECTORY: &str = "followers";
+const JOINERS_FILE: &str = "joiners.json";
 /// More validators share one sync of the file system, which also waits for the writes of other programs.
 const MAX_SINGLY_SYNCED_COUNT: usize = 64;
 
@@ -34,6 +38,8 @@ const MAX_SINGLY_SYNCED_COUNT: usize = 64;
 pub struct Layout {
     pub directory: PathBuf,
     pub genesis: Genesis,
+    /// The signed entries of all joiners, local or not, by index.
+    pub joiners: BTreeMap<u32, RosterEntry>,
     pub validators: BTreeMap<u32, LocalNode>,
     pub followers: BTreeMap<u32, LocalNode>,
 }
@@ -51,11 +57,13 @@ pub struct LocalNode {
 /// Fails if `directory` holds a genesis already.
 pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> Result<Layout> {
     let derive_seed = |purpose: &[u8]| spec.seed.map(|seed| Hash::compute(&[&seed.to_be_bytes(), purpose]).0);
+    let genesis_count = spec.count_genesis_validators();
     let (keys, roster): (Vec<_>, Vec<_>) = (spec.validators.par_iter().enumerate())
         .map(|(index, validator)| {
             let seed = derive_seed(&(index as u64).to_be_bytes());
             let keys = seed.map_or_else(Keys::generate, |seed| Keys::from_seed(&seed));
             let entry = keys.create_roster_entry(&validator.region, &validator.peer_address);
+            let entry = if index < genesis_count { entry } else { keys.sign_entry(entry) };
             (keys, entry)
         })
         .unzip();
@@ -68,12 +76,17 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         development: true,
         parameters: spec.parameters.clone(),
     };
-    let (genesis, shares) = create_genesis(roster, settings, derive_seed(b"dealing").as_ref())?;
-    let layout = Layout::new(directory, spec, genesis, local_indices)?;
+    let (genesis, shares) =
+        create_genesis(roster[..genesis_count].to_vec(), settings, derive_seed(b"dealing").as_ref())?;
+    let joiners = (0..).zip(&roster).skip(genesis_count).map(|(index, entry)| (index, entry.clone()));
+    let layout = Layout::new(directory, spec, genesis, joiners.collect(), local_indices)?;
     if layout.get_genesis_path().exists() {
         return Err(tiercert_config::Error::Exists { path: layout.get_genesis_path() }.into());
     }
     replace_json(&layout.get_genesis_path(), &layout.genesis)?;
+    if !layout.joiners.is_empty() {
+        replace_json(&layout.directory.join(JOINERS_FILE), &layout.joiners)?;
+    }
     if let Some(file) = application {
         replace_public_file(&layout.directory.join(APPLICATION_GENESIS_FILE), file.text.as_bytes())?;
     }
@@ -102,8 +115,16 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
             application: build_application(index),
             ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
-        let (keys, share) = (&keys[index as usize], shares[index as usize].clone());
-        install_validator(&local.config.with_file_name(""), &config, &layout.genesis, keys, share)
+        let (keys, directory) = (&keys[index as usize], local.config.with_file_name(""));
+        match shares.get(index as usize) {
+            Some(share) => install_validator(&directory, &config, &layout.genesis, keys, share.clone())?,
+            None => {
+                let upstreams = validator.upstreams.clone();
+                let config = NodeConfig { index: None, share_key: None, upstreams, ..config };
+                install_joiner(&directory, &config, &layout.genesis, keys)?
+            }
+        }
+        install_roster_entry(&directory, &roster[index as usize])
     };
     let (path, install_all) = (layout.directory.join(VALIDATORS_DIRECTORY), || {
         layout.validators.par_iter().try_for_each(install_local)
@@ -143,7 +164,10 @@ fn sync_tree(path: &Path) -> io::Result<()> {
 impl Layout {
     /// Returns the layout that an earlier [`prepare`] with the same arguments wrote.
     pub fn read(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> Result<Self> {
-        Self::new(directory, spec, read_genesis(&directory.join(GENESIS_FILE))?, local_indices)
+        let has_joiners = spec.count_genesis_validators() < spec.validators.len();
+        let joiners = has_joiners.then(|| read_json(&directory.join(JOINERS_FILE))).transpose()?;
+        let genesis = read_genesis(&directory.join(GENESIS_FILE))?;
+        Self::new(directory, spec, genesis, joiners.unwrap_or_default(), local_indices)
     }
 
     /// Returns the local validator or follower with `index`.
@@ -161,6 +185,16 @@ impl Layout {
         self.validators.keys().chain(self.followers.keys()).copied().collect()
     }
 
+    /// Returns the roster entry of any validator or joiner of the cluster.
+    pub fn get_roster_entry(&self, index: u32) -> RosterEntry {
+        self.joiners.get(&index).cloned().unwrap_or_else(|| {
+            let GenesisValidator { region, address, vote_key, transport_key, .. } =
+                self.genesis.validators[index as usize].clone();
+            let transport_key = transport_key.expect("a prepared genesis is complete");
+            RosterEntry { region, address, vote_key, transport_key, ..RosterEntry::default() }
+        })
+    }
+
     pub fn get_genesis_path(&self) -> PathBuf {
         self.directory.join(GENESIS_FILE)
     }
@@ -169,7 +203,13 @@ impl Layout {
         self.directory.join(MANIFEST_FILE)
     }
 
-    fn new(directory: &Path, spec: &ClusterSpec, genesis: Genesis, local_indices: &[u32]) -> Result<Self> {
+    fn new(
+        directory: &Path,
+        spec: &ClusterSpec,
+        genesis: Genesis,
+        joiners: BTreeMap<u32, RosterEntry>,
+        local_indices: &[u32],
+    ) -> Result<Self> {
         let directory = std::path::absolute(directory).map_err(Error::describe_io("resolve", directory))?;
         if directory.to_str().is_none() {
             return Err(Error::BadInput(format!("the path {} is not UTF-8", directory.display())));
@@ -198,6 +238,6 @@ impl Layout {
                 return Err(Error::BadInput(format!("the spec has no validator {index}")));
             }
         }
-        Ok(Self { directory, genesis, validators, followers })
+        Ok(Self { directory, genesis, joiners, validators, followers })
     }
 }

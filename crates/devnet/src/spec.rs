@@ -1,6 +1,7 @@
 //! The description of a development cluster.
 
 use std::{
+    collections::HashSet,
     net::{Ipv4Addr, SocketAddr},
     time::SystemTime,
 };
@@ -14,7 +15,7 @@ use tiercert_types::{
 use crate::{ApplicationSpec, PortRange};
 
 pub const MAX_FOLLOWER_COUNT: usize = 1000;
-/// A follower has this many upstreams in its own region, and one in each other region.
+/// Among the members of each epoch, a follower has this many upstreams in its own region, and one in each other region.
 const LOCAL_UPSTREAM_COUNT: usize = 3;
 
 /// With a `seed`, equal specs yield equal genesis files, so several hosts need no exchange of files.
@@ -28,8 +29,11 @@ pub struct ClusterSpec {
     pub api_limits: Limits,
     /// All keys and the dealing derive from it, so they are only as secret as it is. Without it they are random.
     pub seed: Option<u128>,
-    /// In the order of their indices.
+    /// The nodes with keys, in the order of their indices: those of the genesis, and then the joiners.
     pub validators: Vec<ValidatorSpec>,
+    /// The indices of the planned members of each epoch, or nothing if there is only the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rosters: Vec<Vec<u32>>,
     /// Their indices continue those of the validators.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<FollowerSpec>,
@@ -55,6 +59,9 @@ pub struct ValidatorSpec {
     pub api_address: SocketAddr,
     /// The faults at each start of the process.
     pub faults: Faults,
+    /// What a joiner follows until an epoch lists it. A validator of the genesis has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub upstreams: Vec<String>,
 }
 
 /// The emulated wide-area network. The default adds nothing.
@@ -108,6 +115,7 @@ impl ClusterSpec {
                 listen_address,
                 api_address: get_address(index),
                 faults: Faults::default(),
+                upstreams: Vec::new(),
             }
         });
         Self::new(validators.collect())
@@ -124,16 +132,36 @@ impl ClusterSpec {
             api_limits: Limits::default(),
             seed: None,
             validators,
+            rosters: Vec::new(),
             followers: Vec::new(),
             application: None,
         }
     }
 
+    pub fn count_genesis_validators(&self) -> usize {
+        self.rosters.first().map_or(self.validators.len(), Vec::len)
+    }
+
+    /// Returns the URLs at which this machine reaches the validators of a local cluster.
+    pub fn list_local_api_urls(&self) -> Vec<String> {
+        self.validators.iter().map(|validator| format_api_url(validator.api_address)).collect()
+    }
+
+    /// Makes joiners of the validators after those of `rosters[0]`, which must be the first ones, in order. `api_urls`
+    /// are those of all validators. Call it before [`Self::add_followers`].
+    pub fn set_rosters(&mut self, rosters: Vec<Vec<u32>>, api_urls: &[String]) {
+        self.rosters = if rosters.len() > 1 { rosters } else { Vec::new() };
+        for index in self.count_genesis_validators()..self.validators.len() {
+            let mut upstreams = self.select_upstreams(&self.validators[index].region, index, api_urls);
+            upstreams.retain(|url| *url != api_urls[index]);
+            self.validators[index].upstreams = upstreams;
+        }
+    }
+
     /// As [`Self::add_followers`] for a local cluster, with one on each loopback port of `ports`.
     pub fn add_local_followers(&mut self, ports: impl IntoIterator<Item = u16>) {
-        let api_urls =
-            Vec::from_iter(self.validators.iter().map(|validator| format_api_url(validator.api_address)));
-        self.add_followers(ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into()), &api_urls);
+        let api_addresses = ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into());
+        self.add_followers(api_addresses, &self.list_local_api_urls());
     }
 
     /// Adds a follower that binds each of `api_addresses`. They take the regions, and the validators of each, in turn.
@@ -143,31 +171,47 @@ impl ClusterSpec {
         api_addresses: impl IntoIterator<Item = SocketAddr>,
         api_urls: &[String],
     ) {
-        let validators =
-            Vec::from_iter(self.validators.iter().map(|validator| &validator.region).zip(api_urls));
-        let regions = Vec::from_iter(validators.chunk_by(|(first, _), (second, _)| first == second));
+        let regions = self.list_regions();
         for api_address in api_addresses {
-            let (turn, own_index) =
-                (self.followers.len() / regions.len(), self.followers.len() % regions.len());
-            let upstreams = (0..regions.len()).flat_map(|offset| {
-                let members = regions[(own_index + offset) % regions.len()];
-                let count = if offset == 0 { LOCAL_UPSTREAM_COUNT.min(members.len()) } else { 1 };
-                members.iter().cycle().skip(turn).take(count).map(|&(_, url)| url.clone())
-            });
-            let (region, _) = regions[own_index][0];
-            self.followers.push(FollowerSpec {
-                region: region.clone(),
-                api_address,
-                upstreams: upstreams.collect(),
-            });
+            let (turn, region) =
+                (self.followers.len() / regions.len(), regions[self.followers.len() % regions.len()].clone());
+            let upstreams = self.select_upstreams(&region, turn, api_urls);
+            self.followers.push(FollowerSpec { region, api_address, upstreams });
         }
+    }
+
+    fn list_regions(&self) -> Vec<String> {
+        let (mut seen, regions) = (HashSet::new(), self.validators.iter().map(|validator| &validator.region));
+        regions.filter(|&region| seen.insert(region)).cloned().collect()
+    }
+
+    /// Returns the upstreams of a node in `own_region`. They start at the member number `turn` of each region.
+    fn select_upstreams(&self, own_region: &str, turn: usize, api_urls: &[String]) -> Vec<String> {
+        let mut regions = self.list_regions();
+        let own_index = regions.iter().position(|region| region == own_region).unwrap_or(0);
+        regions.rotate_left(own_index);
+        let genesis_roster = Vec::from_iter(0..self.count_genesis_validators() as u32);
+        let (mut upstreams, mut seen) = (Vec::new(), HashSet::new());
+        for roster in [&genesis_roster].into_iter().chain(self.rosters.iter().skip(1)) {
+            for region in &regions {
+                let members = roster.iter().map(|&node| node as usize);
+                let members = Vec::from_iter(members.filter(|&node| self.validators[node].region == *region));
+                let count = if region == own_region { LOCAL_UPSTREAM_COUNT } else { 1 };
+                let selected = members.iter().cycle().skip(turn).take(count);
+                upstreams
+                    .extend(selected.filter(|&&node| seen.insert(node)).map(|&node| api_urls[node].clone()));
+            }
+        }
+        upstreams
     }
 
     /// Moves the validators of a local cluster onto the packet emulator's network, where they inject nothing.
     pub fn attach_emulator(&mut self) {
         self.network = NetworkSpec { has_emulator: true, ..NetworkSpec::default() };
-        for validator in &mut self.validators {
-            validator.listen_address.set_ip(tiercert_emulator::LOCAL_ADDRESS.into());
+        for index in 0..self.validators.len() {
+            // Each node replaces this host by its own view of it. A roster must show that the hosts differ.
+            self.validators[index].peer_address = self.get_emulated_address(0, index).to_string();
+            self.validators[index].listen_address.set_ip(tiercert_emulator::LOCAL_ADDRESS.into());
         }
     }
 

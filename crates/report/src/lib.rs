@@ -14,6 +14,7 @@ mod format;
 mod group;
 mod network;
 mod page;
+mod phases;
 pub mod results;
 mod verdict;
 
@@ -29,6 +30,7 @@ pub use files::{
 };
 pub use format::get_mode_name;
 pub use network::describe_network;
+pub use phases::{Phase, list_phases};
 pub use results::Failure;
 pub use verdict::{Answer, Criteria, Verdict};
 

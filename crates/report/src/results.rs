@@ -38,11 +38,18 @@ pub struct Summary {
     /// What a harness that drops timeouts would print as p99. It is for comparison only.
     pub p99_without_timeouts_ms: PerLevel<Option<f64>>,
     pub transactions: Transactions,
+    /// `None` without an application.
+    pub executions: Option<Executions>,
     /// The part of `transactions` that each of the scenario's named senders sent.
     #[serde(default)]
     pub named_senders: BTreeMap<String, Transactions>,
-    /// `None` unless a fault or burst starts after the warm-up.
+    /// `None` unless a fault, burst or change starts after the warm-up.
     pub disturbance: Option<Disturbance>,
+    /// From epoch 0 on. Empty in a summary of version 0.4.0 or earlier.
+    #[serde(default)]
+    pub epochs: Vec<EpochSummary>,
+    /// The time of the approvals of a change whose epoch had not begun by the end of the run.
+    pub pending_change_time_s: Option<f64>,
     /// `None` in a summary of version 0.1.0.
     pub network: Option<NetworkSummary>,
     pub subscribers: Subscribers,
@@ -100,6 +107,17 @@ impl Summary {
         }
         !has_immediate_start
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochSummary {
+    pub epoch: u64,
+    pub validators: usize,
+    pub first_height: u64,
+    /// From the first approval of its change until every observer had its first block at level full, or 0 for epoch 0.
+    pub activation_s: Option<f64>,
+    /// When the harness began to submit all approvals, counted from the end of the warm-up.
+    pub approval_time_s: Option<f64>,
 }
 
 /// The executable that ran the harness and the validators.
@@ -224,6 +242,16 @@ pub struct Transactions {
     pub throughput_mbit_s: Option<f64>,
     /// The highest such rate during a burst that lies within the warm-up.
     pub best_warmup_throughput_mbit_s: Option<f64>,
+}
+
+/// The results of the measured transactions, as proofs at level full showed them before the deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Executions {
+    /// Those with code 0.
+    pub succeeded: u64,
+    pub failed: u64,
+    /// From the scheduled time to the proof of success. Every other scheduled transaction ranks last.
+    pub latency_ms: Percentiles,
 }
 
 /// The rounds before and after the first fault or burst that starts after the warm-up.

@@ -24,7 +24,8 @@ pub(super) fn summarize_disturbance(plan: &Plan, rounds: &[Round]) -> Option<Dis
         Some((convert_to_seconds(fault.start_us?), fault.end_us.map(convert_to_seconds)))
     });
     let bursts = scenario.load.bursts.iter().map(|burst| (burst.at_s, None));
-    let spans = Vec::from_iter(faults.chain(bursts).filter(|(at_s, _)| *at_s > 0.0));
+    let changes = scenario.changes.iter().map(|change| (change.at_s, None));
+    let spans = Vec::from_iter(faults.chain(bursts).chain(changes).filter(|(at_s, _)| *at_s > 0.0));
     let times_to_normal = spans.iter().map(|&(at_s, end_s)| {
         let max_normal_ms = MAX_NORMAL_RATIO * full_p99_before_ms?;
         let is_normal =

@@ -3,10 +3,7 @@
 use tiercert_report::results::{Expectation, Percentiles, Summary, Transactions};
 
 use super::{faults::compute_catch_up_rate, ranking::find_slowest, transactions::TransactionAnalysis};
-use crate::{recording::Recording, scenario::Settled};
-
-/// The error code of HTTP status 429.
-const OVERLOAD_REASON: &str = "overloaded";
+use crate::{history::OVERLOAD_REASON, recording::Recording, scenario::Settled};
 
 fn compute_completed_fraction(transactions: &Transactions) -> Option<f64> {
     (transactions.scheduled > 0).then(|| transactions.completed as f64 / transactions.scheduled as f64)
@@ -57,6 +54,8 @@ pub(super) fn evaluate_expectations(
     let missed_fraction = rounds.missed_slots as f64 / rounds.scheduled as f64;
     let busiest_cpu_ms = summary.resources.max_cpu_ms_per_validator_block_without_combine;
     let subscriber_rounds = summary.subscribers.rounds;
+    let activations =
+        (1..=recording.plan.scenario.changes.len()).map(|epoch| summary.epochs.get(epoch)?.activation_s);
     let measurements = [
         ("max_round_ms", expect.max_round_ms, summary.latency_ms.full.max),
         ("max_full_p99_ms", expect.max_full_p99_ms, summary.latency_ms.full.p99),
@@ -82,6 +81,18 @@ pub(super) fn evaluate_expectations(
         ),
         ("max_transaction_p99_ms", expect.max_transaction_p99_ms, transactions.latency_ms.p99),
         ("max_missed_slot_fraction", expect.max_missed_slot_fraction, Some(missed_fraction)),
+        (
+            "max_success_p99_ms",
+            expect.max_success_p99_ms,
+            summary.executions.and_then(|own| own.latency_ms.p99),
+        ),
+        ("max_missed_slots", expect.max_missed_slots, Some(rounds.missed_slots as f64)),
+        ("max_activation_s", expect.max_activation_s, find_slowest(activations)),
+        (
+            "max_validator_rss_mb",
+            expect.max_validator_rss_mb,
+            has_statistics.then_some(summary.resources.max_validator_rss_mb),
+        ),
         ("max_p99_ratio", expect.max_p99_ratio, p99_ratio),
         (
             "max_time_to_normal_s",

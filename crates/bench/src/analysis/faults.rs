@@ -54,7 +54,7 @@ pub(super) fn summarize_outages(recording: &Recording, streams: &Streams) -> Vec
         let mut refusal_times = BTreeMap::new();
         for probe in recording.iter_probes().filter(|probe| matches!(probe.request, Request::Latest(_))) {
             // A follower has a longer limit, which the check of P5 applies.
-            let is_follower = recording.plan.iter_followers().contains(&probe.validator);
+            let is_follower = !recording.get_set_at(outage.start_us).contains(probe.validator);
             if !is_follower && outage.contains(probe.sent_us) && outage.contains(probe.ended_us) {
                 let time_us: &mut Option<i64> = refusal_times.entry(probe.validator).or_default();
                 *time_us = time_us.or(Some(probe.ended_us)).filter(|_| probe.answer == Answer::Refused);

@@ -1,6 +1,7 @@
 //! Computes the summary of a recording.
 
 mod disturbance;
+mod epochs;
 mod expectations;
 mod faults;
 mod latency;
@@ -60,8 +61,11 @@ pub fn summarize(recording: &Recording) -> Summary {
             compute_p99_without_timeouts(iter_latencies(level))
         }),
         transactions: transactions.summarize_all(),
+        executions: transactions.summarize_executions(),
         named_senders: transactions.summarize_named_senders(),
         disturbance: disturbance::summarize_disturbance(&recording.plan, &round_rows),
+        epochs: epochs::summarize_epochs(recording, &streams),
+        pending_change_time_s: epochs::find_pending_change_s(recording),
         network: Some(network::summarize_network(recording)),
         subscribers: subscribers::summarize_subscribers(recording),
         combine: usage.summarize_combining(streams.find_max_backlog()),

@@ -194,7 +194,9 @@ pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {
         let cpu_utilization = usage.cpu_utilization.max(own_utilization);
         Some(HostSummary {
             index,
-            validator_count: history.header.data_directories.len(),
+            validator_count: (history.header.data_directories.keys())
+                .filter(|node| recording.plan.iter_validators().contains(node))
+                .count(),
             hardware: history.header.hardware.clone(),
             serial_share_cost_ms: history.header.serial_share_cost_ms,
             cpu_utilization,

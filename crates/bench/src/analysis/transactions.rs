@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tiercert_report::results::{Percentiles, Transactions};
+use tiercert_report::results::{Executions, Percentiles, Transactions};
+use tiercert_types::SUCCESS_CODE;
 
 use super::ranking::compute_p99_without_timeouts;
 use crate::{
@@ -32,6 +33,28 @@ impl<'a> TransactionAnalysis<'a> {
 
     pub fn summarize_all(&self) -> Transactions {
         self.summarize_transactions(self.transactions.iter())
+    }
+
+    /// Returns `None` without an application.
+    pub fn summarize_executions(&self) -> Option<Executions> {
+        let scenario = &self.recording.plan.scenario;
+        scenario.application.as_ref()?;
+        let results = self.recording.iter_events().filter_map(|(host, event)| match *event {
+            Event::Executed(ordinal, latency, code) => {
+                Some(((host, ordinal), (f64::from(latency) / 10.0, code)))
+            }
+            _ => None,
+        });
+        let results =
+            HashMap::<_, _>::from_iter(results.filter(|(_, (ms, _))| *ms <= scenario.deadline_ms as f64));
+        let measured = self.transactions.iter().filter(|transaction| transaction.time_us >= 0);
+        let measured = measured.map(|transaction| results.get(&(transaction.host, transaction.ordinal)));
+        let latencies = measured
+            .clone()
+            .map(|result| result.filter(|(_, code)| *code == SUCCESS_CODE).map(|&(ms, _)| ms));
+        let succeeded = latencies.clone().flatten().count() as u64;
+        let failed = measured.flatten().count() as u64 - succeeded;
+        Some(Executions { succeeded, failed, latency_ms: Percentiles::compute(latencies) })
     }
 
     pub fn summarize_from(&self, start_s: f64) -> Transactions {

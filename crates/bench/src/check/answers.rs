@@ -33,14 +33,22 @@ pub(super) fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
     convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
 }
 
-/// For each level and height, when the first observer saw it.
-struct FirstObservations {
-    times_us: PerLevel<BTreeMap<Height, i64>>,
-    staleness_limits_us: PerLevel<i64>,
+/// Returns that limit for `node` at `time_us`. One that is or has just been a follower has that of level saved.
+pub(super) fn get_node_limit_us(recording: &Recording, node: u32, level: Level, time_us: i64) -> i64 {
+    let scenario = &recording.plan.scenario;
+    let follower_limit_us = get_staleness_limit_us(scenario, Level::Saved);
+    let is_member = recording.is_member_during(node, &(time_us.saturating_sub(follower_limit_us)..time_us));
+    if is_member { get_staleness_limit_us(scenario, level) } else { follower_limit_us }
 }
 
-impl FirstObservations {
-    fn new(recording: &Recording) -> Self {
+/// For each level and height, when the first observer saw it.
+struct FirstObservations<'a> {
+    recording: &'a Recording,
+    times_us: PerLevel<BTreeMap<Height, i64>>,
+}
+
+impl<'a> FirstObservations<'a> {
+    fn new(recording: &'a Recording) -> Self {
         let times_us = PerLevel::from_fn(|level| {
             let mut times_us = BTreeMap::new();
             for observation in recording.iter_observations().filter(|observation| observation.level == level)
@@ -50,15 +58,14 @@ impl FirstObservations {
             }
             times_us
         });
-        let staleness_limits_us =
-            PerLevel::from_fn(|level| get_staleness_limit_us(&recording.plan.scenario, level));
-        Self { times_us, staleness_limits_us }
+        Self { recording, times_us }
     }
 
-    /// Returns when a client first saw `height` at `level`, if every ready validator must have it by `time_us`.
-    fn find_overdue_us(&self, level: Level, height: Height, time_us: i64) -> Option<i64> {
+    /// Returns when a client first saw `height` at `level`, if a ready `node` must have it by `time_us`.
+    fn find_overdue_us(&self, node: u32, level: Level, height: Height, time_us: i64) -> Option<i64> {
         let first_us = *self.times_us.get(level).get(&height)?;
-        (time_us.saturating_sub(first_us) > *self.staleness_limits_us.get(level)).then_some(first_us)
+        (time_us.saturating_sub(first_us) > get_node_limit_us(self.recording, node, level, time_us))
+            .then_some(first_us)
     }
 }
 
@@ -67,7 +74,8 @@ pub(super) fn check_latest(recording: &Recording, violations: &mut Violations) {
     let (observations, mut reported) = (FirstObservations::new(recording), BTreeSet::new());
     for &Probe { validator, sent_us, request, block, .. } in recording.iter_probes() {
         if let (Request::Latest(level), Some((height, _))) = (request, block)
-            && let Some(first_us) = observations.find_overdue_us(level, height.saturating_add(1), sent_us)
+            && let Some(first_us) =
+                observations.find_overdue_us(validator, level, height.saturating_add(1), sent_us)
             && reported.insert(validator)
         {
             let [time, first] = [sent_us, first_us].map(format_time);
@@ -110,7 +118,8 @@ pub(super) fn check_negative_answers(recording: &Recording, violations: &mut Vio
             }
             _ => continue,
         };
-        let is_wrong = code == "expired" || observations.find_overdue_us(level, height, sent_us).is_some();
+        let is_wrong =
+            code == "expired" || observations.find_overdue_us(validator, level, height, sent_us).is_some();
         if is_wrong && reported.insert((validator, code)) {
             let time = format_time(sent_us);
             let message = format!(
@@ -148,7 +157,11 @@ pub(super) fn check_rejections(recording: &Recording, violations: &mut Violation
         let description = match code {
             "expired" if is_final => "a transaction that has a proof",
             "expired" if lifetime_us > margin_us => "a transaction before its expiry",
-            "invalid_request" if lifetime_us < MAX_SUBMISSION_EXPIRY_MS as i64 * 1000 - margin_us => {
+            // An application rejects with the same code.
+            "invalid_request"
+                if scenario.application.is_none()
+                    && lifetime_us < MAX_SUBMISSION_EXPIRY_MS as i64 * 1000 - margin_us =>
+            {
                 "a valid transaction"
             }
             _ => return,

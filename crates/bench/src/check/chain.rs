@@ -92,6 +92,17 @@ pub(super) fn check_agreement(recording: &Recording, violations: &mut Violations
     }
 }
 
+/// Each epoch has the validators that its change lists, in that order.
+pub(super) fn check_rosters(recording: &Recording, violations: &mut Violations) {
+    for ((epoch, set), roster) in
+        recording.membership.iter_sets().zip(&recording.plan.rosters.members).skip(1)
+    {
+        if !set.iter_nodes().eq(roster.iter().copied()) {
+            violations.add("P1", format!("epoch {epoch} has other validators than the approved change"));
+        }
+    }
+}
+
 /// Whether the observed block was final before the clocks of t voters allowed its slot.
 fn is_premature(recording: &Recording, observation: &Observation) -> bool {
     let lead_us =

@@ -4,10 +4,11 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use tiercert_client::Height;
 use tiercert_report::results::Violation;
+use tiercert_types::Level;
 
 use super::violations::{Violations, format_time};
 use crate::{
-    history::{Event, History},
+    history::{Event, History, Request},
     recording::Recording,
     scenario::FaultKind,
 };
@@ -179,6 +180,38 @@ pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violatio
             let height = certificate.height;
             let message = format!(
                 "validator {validator} signed height {height} as saved, but its disk ended at height {tip} {moment}"
+            );
+            violations.add("P4", message);
+        }
+    }
+}
+
+/// A follower has on its disk what it has served as saved, at its next kill and at the end.
+pub(super) fn check_followers(recording: &Recording, violations: &mut Violations) {
+    let plan = &recording.plan;
+    for DiskAudit { validator, tip, kill_time_us, .. } in list_audits(recording) {
+        if !plan.iter_followers().contains(&validator)
+            || !recording.is_complete(plan.get_placement(validator).host)
+        {
+            continue;
+        }
+        let faults = recording.get_fault_parts().iter().map(|(_, fault)| fault);
+        let losses =
+            faults.filter(|fault| fault.spec.kind.loses_data() && fault.targets.contains(&validator));
+        let is_before_audit =
+            |time_us: &i64| kill_time_us.is_none_or(|kill_time_us| *time_us <= kill_time_us);
+        let last_loss_us = losses.filter_map(|fault| fault.end_us).filter(is_before_audit).max();
+        let probes = recording.iter_probes().filter(|probe| {
+            probe.validator == validator
+                && matches!(probe.request, Request::Latest(Level::Saved) | Request::Finality(Level::Saved, _))
+                && Some(probe.sent_us) > last_loss_us
+                && is_before_audit(&probe.ended_us)
+        });
+        if let Some(height) =
+            probes.filter_map(|probe| Some(probe.block?.0)).max().filter(|&height| height > tip)
+        {
+            let message = format!(
+                "follower {validator} served height {height} as saved, but its disk ended at height {tip}"
             );
             violations.add("P4", message);
         }

@@ -1,6 +1,7 @@
 //! Judges a recording against the promises P1 to P5. It shares the signature verifier with clients, and
 //! nothing with the protocol.
 
+mod acceptances;
 mod answers;
 mod availability;
 mod chain;
@@ -28,9 +29,11 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         (chain::check_certificates, recording),
         (chain::check_agreement, recording),
         (chain::check_order, recording),
+        (chain::check_rosters, recording),
         (chain::check_slot_times, timed),
         (disks::check_holders, recording),
         (disks::check_store_votes, timed),
+        (disks::check_followers, recording),
         (refusals::check_outages, timed),
         (refusals::check_cut_off_validators, timed),
         (refusals::check_unplanned_outages, timed),
@@ -41,6 +44,7 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         (transactions::check_accounting, recording),
         (transactions::check_uniqueness, recording),
         (transactions::check_positions, recording),
+        (acceptances::check_acceptances, timed),
         (availability::check_exits, recording),
         (availability::check_progress, timed),
     ];

@@ -6,7 +6,7 @@ use tiercert_report::results::Violation;
 use tiercert_types::Level;
 
 use super::{
-    answers::get_staleness_limit_us,
+    answers::get_node_limit_us,
     availability::{get_stall_limit_us, list_block_gaps},
     clocks::compute_quorum_lead_us,
     violations::{Violations, describe_observation, format_time},
@@ -37,18 +37,13 @@ pub(super) fn check_outages(recording: &Recording, violations: &mut Violations) 
     }
 }
 
-/// Each validator refuses within the staleness limit of being cut off from a quorum, and each follower within that of
-/// level saved.
+/// Each validator refuses within the staleness limit of being cut off from a quorum, and so does each follower
+/// and leaver in an outage.
 pub(super) fn check_cut_off_validators(recording: &Recording, violations: &mut Violations) {
     let phases = Phases::from_certain_faults(recording);
     for (validator, probes) in group_probes(recording) {
-        let level = if recording.plan.iter_followers().contains(&validator) {
-            Level::Saved
-        } else {
-            Level::Preliminary
-        };
-        let limit_us = get_staleness_limit_us(&recording.plan.scenario, level);
-        for span in list_refusal_spans(recording, &phases, validator) {
+        for span in phases.list_cut_off_spans(validator) {
+            let limit_us = get_node_limit_us(recording, validator, Level::Preliminary, span.start_us);
             let judged = Span { start_us: span.start_us.saturating_add(limit_us + 1), ..span };
             let late_probes = select_probes(&probes, judged);
             let cause = format!("without a quorum since {}", format_time(span.start_us));
@@ -69,7 +64,7 @@ pub(super) fn check_unplanned_outages(recording: &Recording, violations: &mut Vi
         };
         for (&validator, probes) in probes.iter().filter(|_| judged.contains(judged.start_us)) {
             let (mut late_probes, explained) =
-                (select_probes(probes, judged), list_refusal_spans(recording, &phases, validator));
+                (select_probes(probes, judged), phases.list_cut_off_spans(validator));
             late_probes.retain(|probe| !explained.iter().any(|span| span.contains(probe.sent_us)));
             for defect in list_services(&late_probes) {
                 let start = format_time(gap.start);
@@ -77,15 +72,6 @@ pub(super) fn check_unplanned_outages(recording: &Recording, violations: &mut Vi
                     .add("P5", format!("validator {validator} {defect} without a new block since {start}"));
             }
         }
-    }
-}
-
-/// No fault cuts a follower off from its upstreams, so it must refuse only while there is no quorum at all.
-fn list_refusal_spans(recording: &Recording, phases: &Phases, node: u32) -> Vec<Span> {
-    if recording.plan.iter_followers().contains(&node) {
-        phases.list_outages()
-    } else {
-        phases.list_cut_off_spans(node)
     }
 }
 

@@ -8,6 +8,7 @@ use tiercert_client::{Client, EndpointError, Failure, Height, Options};
 use tiercert_types::{Epoch, Genesis, Transaction};
 use tokio::runtime::{Builder, Runtime};
 
+use super::transfers::Accounts;
 use crate::{
     coordination::Clock,
     history::{Event, FinalTransaction, Recorder},
@@ -27,6 +28,8 @@ pub(super) struct Context {
     /// The Unix time of the end of the warm-up.
     pub origin_us: i64,
     pub recorder: Recorder,
+    /// `None` unless the load consists of ledger transfers.
+    pub accounts: Option<Accounts>,
     /// One proven transaction of each recent height, for probes to ask about.
     pub final_transactions: Mutex<BTreeMap<Height, (FinalTransaction, Transaction)>>,
 }
@@ -60,6 +63,20 @@ impl Context {
     pub fn select_endpoints(&self, client: &Client, validators: &[u32]) -> Client {
         let addresses = validators.iter().map(|&validator| &self.api_addresses[validator as usize]);
         client.with_endpoints(addresses).expect("create_client has accepted every address")
+    }
+
+    /// Returns `validator` or, once it has left the set, the member of its region to which its clients move.
+    pub fn replace_leaver(&self, validator: u32) -> u32 {
+        if self.plan.scenario.changes.is_empty() {
+            return validator;
+        }
+        let membership = self.membership.lock();
+        if !membership.has_left(validator) {
+            return validator;
+        }
+        let epoch = (membership.get_latest_epoch().0 as usize).min(self.plan.scenario.changes.len());
+        let members = self.plan.list_members(epoch, self.plan.get_placement(validator).region);
+        members[validator as usize % members.len()]
     }
 
     pub fn get_expiry_us(&self, transaction: &Transaction) -> i64 {

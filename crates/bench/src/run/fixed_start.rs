@@ -31,6 +31,11 @@ pub(super) fn check_settings(plan: &Plan, distribution: &Distribution) -> Result
                 .into(),
         ));
     }
+    if !plan.scenario.load.kind.is_random() {
+        return Err(InputError(
+            "--start-at does not work with load.kind = \"ledger_transfers\": a host that rejoins lacks its accounts' nonces".into(),
+        ));
+    }
     if distribution.is_over(&plan.scenario) {
         return Err(InputError("--start-at is so far in the past that the run is over".into()));
     }

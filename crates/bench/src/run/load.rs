@@ -18,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use rand::Rng;
 use tiercert_client::{Client, Error, Failure, Height, Options};
-use tiercert_types::{Hash, Level, Transaction, TransactionProof};
+use tiercert_types::{Hash, Level, SUCCESS_CODE, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
     sync::mpsc,
@@ -30,7 +30,9 @@ use super::{
     load_partition::LoadPartition,
 };
 use crate::{
-    history::{Event, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON},
+    history::{
+        Event, NO_ACCOUNT_REASON, OVERLOAD_REASON, Outcome, Refusal, TIMEOUT_REASON, UNREACHABLE_REASON,
+    },
     plan::Plan,
     scenario::FaultKind,
     schedule::{Schedule, ScheduledTransaction},
@@ -149,7 +151,7 @@ impl Generator {
         let plan = &self.context.plan;
         let regions =
             std::iter::once_with(move || plan.list_remote_regions(plan.get_placement(entry).region));
-        regions.flatten().map(move |other| plan.find_neighbor(plan.regions[other].start, entry as usize))
+        regions.flatten().map(move |other| plan.find_neighbor(plan.regions[other][0], entry as usize))
     }
 
     async fn dispatch_transactions(self: Arc<Self>, mut batches: mpsc::Receiver<Batch>) {
@@ -174,25 +176,81 @@ impl Generator {
     async fn send_transaction(self: Arc<Self>, scheduled: ScheduledTransaction) {
         let ScheduledTransaction { time_us, host, ordinal, entry, payload_bytes, duplicate, .. } = scheduled;
         let context = &self.context;
-        let mut payload = vec![0; payload_bytes];
-        rand::rng().fill_bytes(&mut payload);
-        payload[..16].copy_from_slice([host as u64, ordinal].map(u64::to_be_bytes).as_flattened());
+        let (sender, payload) =
+            match context.accounts.as_ref().map(|accounts| accounts.sign_transfer(&context.genesis.chain_id))
+            {
+                None => (None, create_random_payload(host, ordinal, payload_bytes)),
+                Some(Some((sender, payload))) => (Some(sender), payload),
+                Some(None) => {
+                    let reasons = vec![(entry, NO_ACCOUNT_REASON.into())];
+                    let refusal =
+                        Refusal { ordinal, is_duplicate: false, time_us, expires_us: time_us, reasons };
+                    context.recorder.record(Event::Refusal(Box::new(refusal)));
+                    return context.recorder.record(Event::Transaction(ordinal, Outcome::Refused));
+                }
+            };
         let expiry_us = context.origin_us + time_us + convert_to_us(context.plan.scenario.load.expiry_s);
         let transaction = Transaction { payload: payload.into(), expires_at_ms: expiry_us as u64 / 1000 };
         if let Some((other_entry, delay_us)) = duplicate {
             let (generator, transaction) = (self.clone(), transaction.clone());
             tokio::spawn(async move {
                 generator.context.sleep_until(time_us + delay_us).await;
-                let outcome = generator
+                let (outcome, _) = generator
                     .resolve_outcome(&transaction, ordinal, other_entry, time_us + delay_us, true)
                     .await;
                 generator.context.recorder.record(Event::Duplicate(ordinal, outcome));
             });
         }
-        let outcome = self.resolve_outcome(&transaction, ordinal, entry, time_us, false).await;
+        let (outcome, is_unseen) = self.resolve_outcome(&transaction, ordinal, entry, time_us, false).await;
         context.recorder.record(Event::Transaction(ordinal, outcome));
+        let code = match outcome {
+            Outcome::Proven(_, height, _) if context.plan.scenario.application.is_some() => {
+                self.await_result(&transaction, ordinal, entry, time_us, height).await
+            }
+            _ => None,
+        };
+        match context.accounts.as_ref().zip(sender) {
+            Some((accounts, sender)) if code == Some(SUCCESS_CODE) => accounts.release_sender(sender),
+            Some((accounts, sender)) if is_unseen && duplicate.is_none() => {
+                accounts.release_refused_sender(sender)
+            }
+            // Its nonce is unknown.
+            _ => {}
+        }
     }
 
+    /// Records the verified result of a transaction in the block at `height`, and returns its code.
+    async fn await_result(
+        &self,
+        transaction: &Transaction,
+        ordinal: u64,
+        entry: u32,
+        time_us: i64,
+        height: Height,
+    ) -> Option<u32> {
+        let (context, (client, _)) = (&self.context, self.get_client(self.context.replace_leaver(entry)));
+        let id = transaction.compute_id();
+        let code = client
+            .wait_for_result(&id, height, Level::Full, self.get_time_left(time_us))
+            .await
+            .ok()?
+            .value
+            .result
+            .code;
+        context.recorder.record(Event::Executed(ordinal, self.measure_latency(time_us), code));
+        Some(code)
+    }
+
+    fn get_time_left(&self, scheduled_us: i64) -> Duration {
+        self.context.get_duration_until(scheduled_us + self.context.plan.scenario.deadline_ms as i64 * 1000)
+    }
+
+    /// Returns the time since `scheduled_us` in units of 0.1 ms.
+    fn measure_latency(&self, scheduled_us: i64) -> u32 {
+        u32::try_from((self.context.get_time_us() - scheduled_us).max(0) / 100).unwrap_or(u32::MAX)
+    }
+
+    /// Also returns whether no node can hold the transaction, because each one answered with 429.
     async fn resolve_outcome(
         &self,
         transaction: &Transaction,
@@ -200,30 +258,28 @@ impl Generator {
         entry: u32,
         time_us: i64,
         is_duplicate: bool,
-    ) -> Outcome {
-        let context = &self.context;
-        let time_left = context.get_duration_until(time_us + context.plan.scenario.deadline_ms as i64 * 1000);
+    ) -> (Outcome, bool) {
+        let (context, time_left) = (&self.context, self.get_time_left(time_us));
         if time_left.is_zero() {
-            return Outcome::TimedOut;
+            return (Outcome::TimedOut, false);
         }
         match timeout(time_left, self.submit_with_failover(transaction, entry)).await {
             Ok(Ok(TransactionProof { index, finality, .. })) => {
-                let latency =
-                    u32::try_from((context.get_time_us() - time_us).max(0) / 100).unwrap_or(u32::MAX);
-                let height = finality.header.height;
+                let (latency, height) = (self.measure_latency(time_us), finality.header.height);
                 if self.proven_blocks.lock().insert((height, finality.block_hash)) {
                     context.recorder.record(Event::ProvenBlock(height, finality.block_hash));
                     context.add_final_transaction(height, transaction);
                 }
-                Outcome::Proven(latency, height, index)
+                (Outcome::Proven(latency, height, index), false)
             }
             Ok(Err(reasons)) if reasons.iter().all(|(_, reason)| reason != TIMEOUT_REASON) => {
                 let (time_us, expires_us) = (context.get_time_us(), context.get_expiry_us(transaction));
+                let is_unseen = reasons.iter().all(|(_, reason)| reason == OVERLOAD_REASON);
                 let refusal = Refusal { ordinal, is_duplicate, time_us, expires_us, reasons };
                 context.recorder.record(Event::Refusal(Box::new(refusal)));
-                Outcome::Refused
+                (Outcome::Refused, is_unseen)
             }
-            Ok(Err(_)) | Err(_) => Outcome::TimedOut,
+            Ok(Err(_)) | Err(_) => (Outcome::TimedOut, false),
         }
     }
 
@@ -241,6 +297,7 @@ impl Generator {
         for validator in
             (0..3).map(|step| plan.find_neighbor(entry, step)).chain(self.iter_remote_entries(entry))
         {
+            let validator = self.context.replace_leaver(validator);
             let (client, endpoints) = self.get_client(validator);
             let request_delay_us = plan.get_client_delay_us(region, validator);
             pay_delay(request_delay_us).await;
@@ -265,6 +322,13 @@ impl Generator {
         }
         Err(reasons)
     }
+}
+
+fn create_random_payload(host: usize, ordinal: u64, byte_count: usize) -> Vec<u8> {
+    let mut payload = vec![0; byte_count];
+    rand::rng().fill_bytes(&mut payload);
+    payload[..16].copy_from_slice([host as u64, ordinal].map(u64::to_be_bytes).as_flattened());
+    payload
 }
 
 async fn pay_delay(delay_us: i64) {

@@ -10,9 +10,9 @@ use anyhow::{bail, ensure};
 use tiercert_types::Level;
 
 use super::{
-    TICK, context::Context, load::Load, observer::Observers, pause_detector::start_pause_detector,
-    session::Session, step_detector::StepDetector, subscriber::Subscribers, timeline::Timeline,
-    validators::Validators,
+    TICK, changes::Changes, context::Context, load::Load, observer::Observers,
+    pause_detector::start_pause_detector, session::Session, step_detector::StepDetector,
+    subscriber::Subscribers, timeline::Timeline, validators::Validators,
 };
 use crate::{coordination::Sample, history::Event, time::convert_to_seconds};
 
@@ -55,6 +55,7 @@ fn run_timeline(
 ) -> anyhow::Result<()> {
     let scenario = &context.plan.scenario;
     let _pause_detector = start_pause_detector(context)?;
+    let mut changes = Changes::start(context, validators.cluster.get_layout())?;
     let mut timeline = Timeline::new(context, validators, join_time_us)?;
     let observers = Observers::start(context)?;
     let load = Load::start(context, join_time_us.unwrap_or(i64::MIN))?;
@@ -66,7 +67,8 @@ fn run_timeline(
         let is_past_deadline = context.get_time_us() > scenario.get_last_deadline_us();
         timeline.run_due_steps()?;
         // With a fixed start time, this host cannot tell whether others still need its validators.
-        let is_complete = session.get_start_time_ms().is_none()
+        let is_complete = changes.poll_completion()?
+            && session.get_start_time_ms().is_none()
             && observers.has_seen_slot(scenario.get_last_slot_us())
             && subscribers.is_finished()
             && timeline.is_settled();

@@ -1,5 +1,6 @@
 //! Runs one host's part of a scenario, and records its history.
 
+mod changes;
 mod concurrency;
 mod context;
 mod disk_faults;
@@ -21,6 +22,7 @@ mod step_detector;
 mod subscriber;
 pub(crate) mod system;
 mod timeline;
+mod transfers;
 mod validators;
 mod warnings;
 
@@ -47,6 +49,7 @@ use self::{
     setup::{ClusterDirectory, Endpoints},
     step_detector::StepDetector,
     timeline::get_reading_lead_us,
+    transfers::Accounts,
     validators::Validators,
 };
 use crate::{
@@ -164,6 +167,7 @@ struct PreparedRun {
     _directory: ClusterDirectory,
     endpoints: Endpoints,
     plan: Arc<Plan>,
+    accounts: Option<Accounts>,
     clock: Arc<Clock>,
     /// It is equal on the hosts of this run, and differs between runs.
     directory_id: u64,
@@ -211,8 +215,10 @@ impl PreparedRun {
         let late_us = start_time_ms.map(|time_ms| clock.get_unix_time_us() - time_ms as i64 * 1000);
         let join_time_us =
             late_us.filter(|&late_us| late_us > 0).map(|late_us| late_us - convert_to_us(scenario.warmup_s));
-        directory.check_capacity(&plan, host)?;
-        let layout = directory.open_layout(&plan, &endpoints.spec, host, join_time_us.is_some())?;
+        directory.check_capacity(&plan, host, share_width)?;
+        let accounts = (!scenario.load.kind.is_random()).then(|| Accounts::new(&plan, host));
+        let layout =
+            directory.open_layout(&plan, &endpoints.spec, accounts.as_ref(), host, join_time_us.is_some())?;
         if start_time_ms.is_some() && !directory.is_prepared() {
             directory.mark_prepared(stored_secret)?;
         }
@@ -222,7 +228,16 @@ impl PreparedRun {
             plan.faults.iter().enumerate().filter(|(_, planned)| planned.is_active_at(join_time_us));
         validators.active_faults =
             active_faults.map(|(fault, planned)| (fault, planned.targets.clone())).collect();
-        Ok(Self { validators, _directory: directory, endpoints, plan, clock, directory_id, join_time_us })
+        Ok(Self {
+            validators,
+            _directory: directory,
+            endpoints,
+            plan,
+            accounts,
+            clock,
+            directory_id,
+            join_time_us,
+        })
     }
 
     /// Launches the validators, measures them and audits their disks. Returns the path of the history.
@@ -230,8 +245,13 @@ impl PreparedRun {
         let (plan, host, layout) =
             (self.plan.clone(), session.get_host(), self.validators.cluster.get_layout());
         let genesis = strip_genesis(layout.genesis.clone());
-        let data_directories =
-            layout.validators.iter().map(|(&index, local)| (index, local.data_dir.clone())).collect();
+        let joiner_keys = validators::list_joiner_keys(layout);
+        let data_directories = layout
+            .validators
+            .iter()
+            .chain(&layout.followers)
+            .map(|(&index, local)| (index, local.data_dir.clone()))
+            .collect();
         wait_until(session, &self.clock, self.endpoints.spec.genesis_time_ms as i64 * 1000)?;
         let step_detector = StepDetector::new(&self.clock);
         let (start_time_us, startup) = self.launch_validators(session)?;
@@ -247,7 +267,7 @@ impl PreparedRun {
             join_time_us: self.join_time_us,
             serial_share_cost_ms: genesis.share_width as f64 * session.measure_point_cost_ms(&plan.scenario),
             genesis,
-            joiner_keys: Default::default(),
+            joiner_keys,
             hardware: system::read_hardware(),
             data_directories,
             build: Some(session.build.clone()),
@@ -265,6 +285,7 @@ impl PreparedRun {
             clock: self.clock.clone(),
             origin_us: header.genesis.get_slot_time_ms(header.first_slot) as i64 * 1000,
             recorder,
+            accounts: self.accounts.take(),
             final_transactions: Default::default(),
         });
         let measure_and_audit = || {
@@ -302,7 +323,6 @@ impl PreparedRun {
         let local_count = self.validators.cluster.get_layout().validators.len();
         tracing::info!("starting {local_count} validators");
         self.validators.apply_faults()?;
-        self.validators.cluster.spawn_all(&self.validators.list_followers())?;
         self.validators.cluster.write_manifest()?;
         if let Some(start_time_ms) = session.get_start_time_ms() {
             return Ok((start_time_ms as i64 * 1000, None));

@@ -45,7 +45,10 @@ impl Monitor {
         let (context, mut waits) = (self.context.clone(), JoinSet::new());
         for &validator in validators {
             let client = context.select_endpoints(&self.client, &[validator]);
-            waits.spawn_on(wait_until_at_tip(context.clone(), client, end_us), self.runtime.handle());
+            waits.spawn_on(
+                wait_until_at_tip(context.clone(), validator, client, end_us),
+                self.runtime.handle(),
+            );
         }
         self.catch_ups.push(self.runtime.spawn(async move {
             let time_us = waits.join_all().await.into_iter().fold(end_us, i64::max);
@@ -63,10 +66,10 @@ fn compute_max_tip_age_us(genesis: &Genesis) -> i64 {
     MAX_TIP_AGE_US + (genesis.block_interval_ms + MAX_HOP_COUNT * extra_delay_ms) as i64 * 1000
 }
 
-/// A validator serves `latest` only while it is ready.
-async fn wait_until_at_tip(context: Arc<Context>, client: Client, end_us: i64) -> i64 {
+/// A validator serves `latest` only while it is ready. One that leaves the set need not catch up.
+async fn wait_until_at_tip(context: Arc<Context>, validator: u32, client: Client, end_us: i64) -> i64 {
     let max_age_us = compute_max_tip_age_us(&context.genesis);
-    loop {
+    while !context.membership.lock().has_left(validator) {
         if let Ok(latest) = client.get_latest_finality(Level::Full).await {
             let time_us = context.get_time_us();
             if context.get_slot_time_us(latest.value.header.slot) >= end_us.max(time_us - max_age_us) {
@@ -75,4 +78,5 @@ async fn wait_until_at_tip(context: Arc<Context>, client: Client, end_us: i64) -
         }
         sleep(POLL_INTERVAL).await;
     }
+    end_us
 }

@@ -88,7 +88,7 @@ impl Stream {
     async fn follow_until_return(&mut self) -> Option<usize> {
         let (context, level) = (&*self.context, self.level);
         let region = context.plan.observers[self.observer].region;
-        let is_local = |validator: &u32| context.plan.regions[region].contains(validator);
+        let is_local = |validator: &u32| context.plan.get_placement(*validator).region == region;
         let local_validators = &self.validators[..self.validators.partition_point(is_local)];
         let local_client = context.select_endpoints(&self.client, local_validators);
         let mut local_search = pin!(async {

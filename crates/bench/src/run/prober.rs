@@ -21,11 +21,17 @@ use tokio::{
 };
 
 use super::context::{Context, start_runtime};
-use crate::history::{Answer, Event, FinalTransaction, Probe, Request, TIMEOUT_REASON, UNREACHABLE_REASON};
+use crate::history::{
+    Acceptance, Answer, Event, FinalTransaction, Probe, Request, TIMEOUT_REASON, UNREACHABLE_REASON,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which one probe watches an open stream.
 const STREAM_WINDOW: Duration = Duration::from_millis(500);
+/// The time between two transactions that are sent only once: on a host, and to one node. With a few nodes, each has
+/// such a transaction in flight at any handover.
+const ACCEPTANCE_SPACING: Duration = Duration::from_millis(10);
+const MIN_ACCEPTANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The heights below the highest known one from which a request for a finality object draws.
 const LOOKUP_HEIGHT_COUNT: u64 = 128;
 
@@ -73,6 +79,11 @@ impl Prober {
     /// Probes exactly the validators in `modes`. One whose mode is unchanged keeps its stream.
     pub fn set_modes(&mut self, modes: &BTreeMap<u32, ProbeMode>) {
         self.tasks.retain(|validator, (mode, _)| modes.get(validator) == Some(mode));
+        let scenario = &self.context.plan.scenario;
+        // An application may reject these payloads, also after it has accepted them.
+        let tracks_acceptances =
+            scenario.application.is_none() && (!scenario.changes.is_empty() || scenario.followers > 0);
+        let acceptance_interval = MIN_ACCEPTANCE_INTERVAL.max(ACCEPTANCE_SPACING * modes.len() as u32);
         for (&validator, &mode) in modes {
             self.tasks.entry(validator).or_insert_with(|| {
                 let endpoint = Arc::new(Endpoint {
@@ -85,6 +96,9 @@ impl Prober {
                 let (mut tasks, handle) = (JoinSet::new(), self.runtime.handle());
                 tasks.spawn_on(endpoint.clone().probe_latest(), handle);
                 tasks.spawn_on(endpoint.clone().probe_lookups(), handle);
+                if tracks_acceptances {
+                    tasks.spawn_on(endpoint.clone().probe_acceptances(acceptance_interval), handle);
+                }
                 if mode == ProbeMode::Complete {
                     tasks.spawn_on(endpoint.clone().probe_submissions(), handle);
                     tasks.spawn_on(endpoint.probe_stream(), handle);
@@ -147,6 +161,22 @@ impl Endpoint {
             let transaction = Transaction { payload, expires_at_ms: expires_us as u64 / 1000 };
             let request = self.client.post(self.get_url("transactions")).json(&transaction);
             self.send_probe(Request::Submission, request).await;
+        }
+    }
+
+    /// A sender resubmits after a failure, which would hide a loss. The audit looks for these transactions instead.
+    async fn probe_acceptances(self: Arc<Self>, interval: Duration) {
+        sleep(interval.mul_f64(rand::random())).await;
+        loop {
+            let sent_us = self.context.get_time_us();
+            let acceptance = Acceptance { validator: self.validator, sent_us, token: rand::random() };
+            let expires_at_ms = (self.context.origin_us + sent_us + Acceptance::LIFETIME_US) as u64 / 1000;
+            let transaction = Transaction { payload: acceptance.build_payload().into(), expires_at_ms };
+            let request = self.client.post(self.get_url("transactions")).json(&transaction);
+            if let Ok(Ok(_)) = timeout(REQUEST_TIMEOUT, send_request(request)).await {
+                self.context.recorder.record(Event::Accepted(acceptance));
+            }
+            sleep(interval).await;
         }
     }
 

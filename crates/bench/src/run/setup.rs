@@ -11,10 +11,14 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use tiercert_devnet::{ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare};
-use tiercert_types::Hash;
+use tiercert_config::APPLICATION_GENESIS_FILE;
+use tiercert_crypto::ceremony::EVALUATION_BYTES;
+use tiercert_devnet::{
+    ApplicationSpec, ClusterSpec, Layout, PortRange, ValidatorSpec, check_resources, prepare,
+};
+use tiercert_types::{Hash, get_fault_bound};
 
-use super::{concurrency::map_concurrently, disk_faults::empty_directory};
+use super::{concurrency::map_concurrently, disk_faults::empty_directory, transfers::Accounts};
 use crate::{coordination::Distribution, error::InputError, plan::Plan, scenario::FaultKind};
 
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
@@ -40,11 +44,15 @@ pub(super) struct Endpoints {
 
 impl Endpoints {
     pub fn reserve_local(plan: &Plan, base_port: Option<u16>) -> anyhow::Result<Self> {
-        let follower_offsets =
-            2 * plan.scenario.validators..2 * plan.scenario.validators + plan.scenario.followers;
-        let ports = PortRange::reserve(follower_offsets.end, base_port)?;
-        let mut spec =
-            plan.scenario.configure_cluster(ClusterSpec::new_local(plan.scenario.assign_regions(), &ports));
+        let validator_count = plan.iter_validators().len();
+        let follower_offsets = 2 * validator_count..2 * validator_count + plan.scenario.followers;
+        let application_port_count = count_application_ports(plan);
+        let ports = PortRange::reserve(follower_offsets.end + application_port_count, base_port)?;
+        let application_port = (application_port_count > 0).then(|| ports.get_port(follower_offsets.end));
+        let regions = plan.rosters.regions.iter().map(|&region| plan.scenario.regions[region].name.clone());
+        let mut spec = plan.scenario.configure_cluster(ClusterSpec::new_local(regions.collect(), &ports));
+        spec.set_rosters(plan.rosters.members.clone(), &spec.list_local_api_urls());
+        spec.application = build_application(plan, application_port);
         spec.add_local_followers(follower_offsets.map(|offset| ports.get_port(offset)));
         let addresses = spec.validators.iter().map(|validator| validator.api_address);
         let addresses = addresses.chain(spec.followers.iter().map(|follower| follower.api_address));
@@ -84,7 +92,7 @@ impl Endpoints {
                 SocketAddr::new(distribution.get_control_address(index).ip(), peer_port - 1).to_string(),
             );
             let api_address = distribution.get_bind_address(index, peer_port - 1);
-            if validators.len() == plan.scenario.validators {
+            if validators.len() == plan.iter_validators().len() {
                 follower_addresses.push(api_address);
                 continue;
             }
@@ -94,12 +102,47 @@ impl Endpoints {
                 listen_address: distribution.get_bind_address(index, peer_port),
                 api_address,
                 faults: Default::default(),
+                upstreams: Vec::new(),
             });
         }
         let mut spec = plan.scenario.configure_cluster(ClusterSpec::new(validators));
+        spec.set_rosters(plan.rosters.members.clone(), &api_addresses);
         spec.add_followers(follower_addresses, &api_addresses);
+        let (last_port, port_count) = (last_ports[distribution.host], count_application_ports(plan));
+        ensure!(
+            usize::from(last_port) + port_count <= usize::from(u16::MAX),
+            InputError(format!(
+                "key `hosts[{}].base_port`: it leaves too few ports for the application",
+                distribution.host
+            ))
+        );
+        spec.application = build_application(plan, (port_count > 0).then(|| last_port + 1));
         Ok(Self { spec, api_addresses, _ports: None })
     }
+}
+
+/// The application of node i listens on the first of these ports plus i.
+fn count_application_ports(plan: &Plan) -> usize {
+    let needs_ports = plan
+        .scenario
+        .application
+        .iter()
+        .any(|application| ApplicationSpec::needs_ports(&application.command));
+    if needs_ports { plan.get_node_count() } else { 0 }
+}
+
+fn build_application(plan: &Plan, base_port: Option<u16>) -> Option<ApplicationSpec> {
+    Some(ApplicationSpec { base_port, ..plan.scenario.get_application_spec()? })
+}
+
+/// Returns what the f+1 dealings of each change occupy. A node keeps them in its log, and in a temporary file.
+fn estimate_ceremony_bytes(plan: &Plan, share_width: usize) -> f64 {
+    let evaluation_counts = plan
+        .rosters
+        .members
+        .array_windows()
+        .map(|[old, new]| (get_fault_bound(old.len()) + 1) * (old.len() + new.len()) * share_width);
+    (2 * evaluation_counts.sum::<usize>() * EVALUATION_BYTES) as f64
 }
 
 /// The validators' files. Dropping it deletes them, unless they are to be kept.
@@ -129,9 +172,9 @@ impl ClusterDirectory {
     }
 
     /// Refuses a run that this machine cannot hold. Each validator stores every block.
-    pub fn check_capacity(&self, plan: &Plan, host: usize) -> anyhow::Result<()> {
+    pub fn check_capacity(&self, plan: &Plan, host: usize, share_width: usize) -> anyhow::Result<()> {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
-        let run_s = scenario.get_run_s();
+        let (run_s, validator_count) = (scenario.get_run_s(), plan.iter_validators().len());
         let get_stored_bytes = |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES;
         let offered_bytes = load.estimate_total(run_s, get_stored_bytes);
         // Every validator receives each block through its emulated link.
@@ -139,7 +182,8 @@ impl ClusterDirectory {
         let stored_bytes =
             link_mbit_s.map_or(offered_bytes, |mbit_s| offered_bytes.min(mbit_s * run_s * 125e3));
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
-        let chain_bytes = stored_bytes + block_count * BLOCK_OVERHEAD_BYTES;
+        let chain_bytes =
+            stored_bytes + block_count * BLOCK_OVERHEAD_BYTES + estimate_ceremony_bytes(plan, share_width);
         let peak_block_bytes = load.estimate_peak_rate(get_stored_bytes) * scenario.block_interval_ms as f64
             / 1e3
             + BLOCK_OVERHEAD_BYTES;
@@ -152,7 +196,7 @@ impl ClusterDirectory {
             true => 0.0,
             false => (chain_bytes + reserved_bytes) * local_count as f64 + chain_bytes * backup_count as f64,
         };
-        check_resources(&self.path, scenario.validators, local_count, disk_bytes as u64).context(
+        check_resources(&self.path, validator_count, local_count, disk_bytes as u64).context(
             "cannot run the scenario (disk space grows with duration_s and load; --data-dir moves it)",
         )?;
 
@@ -160,9 +204,9 @@ impl ClusterDirectory {
             .iter_validators()
             .filter(|&validator| plan.get_placement(validator).client_host == host)
             .count();
-        let subscriber_count = load.subscribers * client_count / scenario.validators;
+        let subscriber_count = load.subscribers * client_count / validator_count;
         let required_count =
-            (subscriber_count + 2 * scenario.validators + local_count + SPARE_DESCRIPTORS) as u64;
+            (subscriber_count + 2 * validator_count + local_count + SPARE_DESCRIPTORS) as u64;
         let limit = tiercert_devnet::raise_descriptor_limit();
         ensure!(
             required_count <= limit,
@@ -179,6 +223,7 @@ impl ClusterDirectory {
         &self,
         plan: &Plan,
         spec: &ClusterSpec,
+        accounts: Option<&Accounts>,
         host: usize,
         has_run_before: bool,
     ) -> anyhow::Result<Layout> {
@@ -196,8 +241,14 @@ impl ClusterDirectory {
         let write_layout = || {
             fs::create_dir_all(&self.path)?;
             empty_directory(&self.path)?;
-            let layout = prepare(&self.path, spec, &nodes)?;
-            for local in layout.validators.values().filter(|_| has_run_before) {
+            let mut spec = spec.clone();
+            if let Some((application, accounts)) = spec.application.as_mut().zip(accounts) {
+                let path = application.genesis.insert(self.path.join(APPLICATION_GENESIS_FILE));
+                fs::write(path, accounts.encode_genesis()?)?;
+            }
+            let layout = prepare(&self.path, &spec, &nodes)?;
+            for local in layout.validators.values().filter(|local| has_run_before && local.data_dir.exists())
+            {
                 empty_directory(&local.data_dir)?;
             }
             anyhow::Ok(layout)

@@ -164,7 +164,8 @@ fn draw_connect_delay() -> Duration {
 }
 
 fn draw_validator(context: &Context, region: usize) -> u32 {
-    rand::random_range(context.plan.regions[region].clone())
+    let validators = &context.plan.regions[region];
+    context.replace_leaver(validators[rand::random_range(0..validators.len())])
 }
 
 #[derive(Debug, PartialEq, Deserialize)]

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tiercert_client::Height;
 use tiercert_devnet::{Exit, LocalNode};
 use tiercert_report::results::UnexpectedExit;
-use tiercert_types::development::Diagnostics;
+use tiercert_types::{Epoch, development::Diagnostics};
 
 use super::{
     context::Context,
@@ -58,8 +58,10 @@ pub(super) struct Timeline<'a> {
     validators: &'a mut Validators,
     monitor: Monitor,
     prober: Prober,
-    /// The validators that a fault has put behind the chain at some time.
+    /// The followers, and the validators that a fault has put behind the chain at some time.
     lagging: BTreeSet<u32>,
+    /// The epoch from whose members the modes of the probes follow.
+    probed_epoch: Epoch,
     /// Those that may have been behind it since the last traces were collected. Their traces show their own delay
     /// or clock error, not a stage of the chain.
     untraced: BTreeSet<u32>,
@@ -117,7 +119,8 @@ impl<'a> Timeline<'a> {
             validators,
             monitor: Monitor::start(context)?,
             prober: Prober::start(context)?,
-            lagging: BTreeSet::new(),
+            lagging: plan.iter_followers().collect(),
+            probed_epoch: Epoch::ZERO,
             untraced: BTreeSet::new(),
             audits: Vec::new(),
             steps,
@@ -184,6 +187,9 @@ impl<'a> Timeline<'a> {
     /// Records processes that have exited, passes the clock correction on, and repeats failed requests.
     pub fn supervise_validators(&mut self) -> anyhow::Result<()> {
         self.record_exits();
+        if self.probed_epoch < self.context.membership.lock().get_latest_epoch() {
+            self.update_probes();
+        }
         let offset_us = self.context.clock.get_offset_us();
         if (offset_us - self.validators.clock_offset_us).abs() >= MIN_OFFSET_CHANGE_US {
             self.validators.clock_offset_us = offset_us;
@@ -237,14 +243,21 @@ impl<'a> Timeline<'a> {
     fn read_all_validators(&mut self) -> HostReading {
         let (host_reading, running) = (HostReading::read(), self.validators.cluster.get_running_indices());
         let mut readings = self.validators.take_readings(&running, READING_SPACING);
-        let missing_count = self.validators.list_responsive().len() - readings.len();
+        let missing_count = self.list_responsive_validators().len() - readings.len();
         if missing_count > 0 {
             tracing::warn!("{missing_count} validators sent no diagnostics, so their counters are inexact");
         }
+        readings
+            .retain(|(validator, _)| self.context.membership.lock().get_latest_set().contains(*validator));
         if let Some((_, diagnostics)) = readings.pop() {
             self.context.recorder.record(Event::Roles(Box::new(diagnostics.roles)));
         }
         host_reading
+    }
+
+    fn list_responsive_validators(&self) -> Vec<u32> {
+        let responsive = self.validators.list_responsive().into_iter();
+        responsive.filter(|node| self.context.plan.iter_validators().contains(node)).collect()
     }
 
     fn start_fault(&mut self, fault: usize) -> anyhow::Result<()> {
@@ -252,7 +265,8 @@ impl<'a> Timeline<'a> {
         let Fault { kind, target, .. } = &context.plan.faults[fault].spec;
         let targets = match target.role {
             None | Some(Role::Observer) => context.plan.faults[fault].targets.clone(),
-            Some(role) => self.find_role_holders(role, target.get_size(0, context.plan.scenario.validators)),
+            Some(role) => self
+                .find_role_holders(role, target.get_size(0, context.plan.rosters.get_reference_size(target))),
         };
         self.untraced.extend(targets.iter().filter(|_| kind.requires_catch_up()));
         let mut killed = self.validators.cluster.get_running_indices();
@@ -330,9 +344,8 @@ impl<'a> Timeline<'a> {
     }
 
     fn update_probes(&mut self) {
-        let Connectivity { has_quorum, reachabilities } = self.validators.compute_connectivity();
-        let follower_mode = if has_quorum { ProbeMode::Frequent } else { ProbeMode::Complete };
-        let follower_modes = self.validators.list_followers().into_iter().map(|node| (node, follower_mode));
+        self.probed_epoch = self.context.membership.lock().get_latest_epoch();
+        let Connectivity { reachabilities, .. } = self.validators.compute_connectivity();
         let modes = self.validators.list_responsive().into_iter().map(|validator| {
             let is_cut_off = reachabilities[validator as usize] == Reachability::CutOff;
             if is_cut_off || self.validators.has_wrong_clock(validator) {
@@ -344,7 +357,7 @@ impl<'a> Timeline<'a> {
                 if self.lagging.contains(&validator) { ProbeMode::Frequent } else { ProbeMode::Background },
             )
         });
-        self.prober.set_modes(&modes.chain(follower_modes).collect());
+        self.prober.set_modes(&modes.collect());
     }
 
     fn change_disks(
@@ -363,7 +376,8 @@ impl<'a> Timeline<'a> {
     /// Returns up to `count` validators that hold `role`, sorted, as the most advanced of a few local
     /// validators sees them.
     fn find_role_holders(&mut self, role: Role, count: usize) -> Vec<u32> {
-        let responsive = self.validators.list_responsive();
+        let mut responsive = self.validators.list_responsive();
+        responsive.retain(|&node| self.context.membership.lock().get_latest_set().contains(node));
         let sample: Vec<_> =
             responsive.iter().copied().step_by(responsive.len().div_ceil(3).max(1)).collect();
         let readings = self.validators.take_readings(&sample, Duration::ZERO).into_iter();

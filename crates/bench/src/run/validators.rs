@@ -1,4 +1,4 @@
-//! This host's validator processes, kept in the state that the active faults demand.
+//! This host's validator and follower processes, kept in the state that the active faults demand.
 //!
 //! That state is recomputed from all active faults after each change, so faults may overlap in any way and
 //! survive restarts. Counters are read before a process is killed or paused.
@@ -14,8 +14,11 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tiercert_devnet::{Cluster, Exit, LocalNode, fetch_diagnostics, put_faults, reset_maxima};
-use tiercert_types::development::{Diagnostics, Faults};
+use tiercert_devnet::{Cluster, Exit, Layout, LocalNode, fetch_diagnostics, put_faults, reset_maxima};
+use tiercert_types::{
+    PublicKey,
+    development::{Diagnostics, Faults, KeyPrefix, get_key_prefix},
+};
 
 use super::{
     concurrency::map_concurrently, network_meter::NetworkMeter, sampler::Sampler, system::read_process,
@@ -41,6 +44,8 @@ pub(super) struct Validators {
     /// The correction of this host's clock that the validators apply.
     pub clock_offset_us: i64,
     plan: Arc<Plan>,
+    /// By validator.
+    key_prefixes: Vec<KeyPrefix>,
     /// Validators to spawn once no fault keeps them dead. One that exits by itself is not among them.
     killed: BTreeSet<u32>,
     paused: BTreeSet<u32>,
@@ -55,10 +60,14 @@ pub(super) struct Validators {
 impl Validators {
     /// `cluster` has no process yet. The first [`Self::apply_faults`] spawns them.
     pub fn new(plan: Arc<Plan>, cluster: Cluster, network_meter: NetworkMeter) -> Self {
-        let membership = Membership::new(&cluster.get_layout().genesis, &BTreeMap::new());
+        let layout = cluster.get_layout();
+        let membership = Membership::new(&layout.genesis, &list_joiner_keys(layout));
+        let key_prefixes =
+            plan.iter_validators().map(|node| get_key_prefix(&layout.get_roster_entry(node).transport_key));
         Self {
+            key_prefixes: key_prefixes.collect(),
             membership: Arc::new(Mutex::new(membership)),
-            killed: cluster.get_layout().validators.keys().copied().collect(),
+            killed: layout.get_indices().into_iter().collect(),
             cluster,
             sampler: Sampler::default(),
             network_meter,
@@ -73,7 +82,7 @@ impl Validators {
     }
 
     pub fn get_local(&self, validator: u32) -> Option<&LocalNode> {
-        self.cluster.get_layout().validators.get(&validator)
+        self.cluster.get_layout().find_node(validator)
     }
 
     pub fn is_responsive(&self, validator: u32) -> bool {
@@ -82,11 +91,6 @@ impl Validators {
 
     pub fn list_responsive(&self) -> Vec<u32> {
         self.select_local(|validator| self.is_responsive(validator))
-    }
-
-    /// No fault targets them.
-    pub fn list_followers(&self) -> Vec<u32> {
-        self.cluster.get_layout().followers.keys().copied().collect()
     }
 
     /// Applies the active faults, and the exits on this host.
@@ -128,7 +132,7 @@ impl Validators {
         self.killed.extend(to_kill);
         let configured_faults = map_concurrently(&to_spawn, Duration::ZERO, |&validator| {
             let (path, faults) =
-                (&self.cluster.get_layout().validators[&validator].config, self.compute_faults(validator));
+                (&self.cluster.get_layout().get_node(validator).config, self.compute_faults(validator));
             write_faults(path, &faults).with_context(|| format!("cannot update {}", path.display()))?;
             anyhow::Ok((validator, faults))
         });
@@ -150,12 +154,13 @@ impl Validators {
     }
 
     /// Reads the counters of those of `validators` that have a process here, and returns their diagnostics, with
-    /// node indices.
+    /// node indices. It omits the followers.
     pub fn take_readings(&mut self, validators: &[u32], spacing: Duration) -> Vec<(u32, Diagnostics)> {
         // Every validator is read just before the measured window, so its maxima cover only that.
         let fetch = if self.sampler.is_measuring { fetch_diagnostics } else { reset_maxima };
         let readings = map_concurrently(validators, spacing, |&validator| {
-            let (pid, local) = (self.cluster.get_pid(validator)?, self.get_local(validator)?);
+            let (pid, local) =
+                (self.cluster.get_pid(validator)?, self.cluster.get_layout().validators.get(&validator)?);
             let diagnostics = self.is_responsive(validator).then(|| fetch(&local.api_url)).flatten();
             Some((validator, Instant::now(), read_process(pid)?, diagnostics))
         });
@@ -178,7 +183,7 @@ impl Validators {
             responsive.map(|validator| (validator, self.compute_faults(validator))).collect();
         changes.retain(|(validator, faults)| self.applied_faults.get(validator) != Some(faults));
         let confirmed = map_concurrently(&changes, Duration::ZERO, |change @ (validator, faults)| {
-            put_faults(&self.cluster.get_layout().validators[validator].api_url, faults)
+            put_faults(&self.cluster.get_layout().get_node(*validator).api_url, faults)
                 .then(|| change.clone())
         });
         self.has_unconfirmed_faults = confirmed.contains(&None);
@@ -191,9 +196,8 @@ impl Validators {
     fn select_local(&self, is_selected: impl Fn(u32) -> bool) -> Vec<u32> {
         self.cluster
             .get_layout()
-            .validators
-            .keys()
-            .copied()
+            .get_indices()
+            .into_iter()
             .filter(|&validator| is_selected(validator))
             .collect()
     }
@@ -209,16 +213,17 @@ impl Validators {
 
     fn compute_faults(&self, validator: u32) -> Faults {
         let mut faults = Faults { clock_offset_us: self.clock_offset_us, ..Faults::default() };
+        let mut blocked_nodes = BTreeSet::<u32>::new();
         for (fault, targets) in self.iter_active() {
             let is_target = |validator: &u32| targets.binary_search(validator).is_ok();
             let (direction, probability) =
                 (fault.direction.unwrap_or_default(), fault.probability.unwrap_or(1.0));
             match (fault.kind, is_target(&validator)) {
                 (kind, false) if kind.is_partition() && direction != Direction::Outbound => {
-                    faults.blocked_peers.extend(targets)
+                    blocked_nodes.extend(targets)
                 }
                 (kind, true) if kind.is_partition() && direction != Direction::Inbound => {
-                    faults.blocked_peers.extend(self.plan.iter_validators().filter(|peer| !is_target(peer)))
+                    blocked_nodes.extend(self.plan.iter_validators().filter(|peer| !is_target(peer)))
                 }
                 (FaultKind::Slow, true) => faults.delay_ms += fault.delay_ms.unwrap_or(0),
                 (FaultKind::ClockSkew, true) => faults.clock_offset_us += fault.offset_ms.unwrap_or(0) * 1000,
@@ -235,10 +240,14 @@ impl Validators {
                 _ => {}
             }
         }
-        faults.blocked_peers.sort_unstable();
-        faults.blocked_peers.dedup();
+        faults.blocked_keys =
+            blocked_nodes.into_iter().map(|node| self.key_prefixes[node as usize]).collect();
         faults
     }
+}
+
+pub(super) fn list_joiner_keys(layout: &Layout) -> BTreeMap<u32, PublicKey> {
+    layout.joiners.iter().map(|(&node, entry)| (node, entry.vote_key)).collect()
 }
 
 /// Sets `development.faults` in the configuration at `path`, atomically and durably.

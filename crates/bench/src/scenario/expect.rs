@@ -73,6 +73,17 @@ pub struct Expect {
     pub max_handshakes_per_block: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_signature_checks_per_block: Option<f64>,
+    /// From a transaction's scheduled time to the proof that it has executed with code 0. Any other outcome ranks last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_success_p99_ms: Option<f64>,
+    /// From the approvals of each change to the first full block of its epoch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_activation_s: Option<f64>,
+    /// The peak resident memory of any validator.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_validator_rss_mb: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_missed_slots: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled: Option<Settled>,
 }

@@ -152,6 +152,22 @@ pub struct Target {
     /// The index of one validator.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub validator: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group: Option<Group>,
+    /// Narrows the target to the members of this epoch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Group {
+    /// The validators that are not in the genesis.
+    Joiners,
+    /// The validators that are not in the last epoch.
+    Leavers,
+    /// The nodes without keys.
+    Followers,
 }
 
 /// A number of validators. The named ones follow the size of the cluster.

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Load {
+    #[serde(skip_serializing_if = "LoadKind::is_random")]
+    pub kind: LoadKind,
     pub transactions_per_second: f64,
     /// The least and the greatest payload size.
     pub transaction_bytes: [usize; 2],
@@ -18,6 +20,24 @@ pub struct Load {
     /// Each adds its own arrivals to the load above.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub named_senders: Vec<Sender>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadKind {
+    /// Unique bytes.
+    Random,
+    /// Valid transfers of the example ledger, between accounts that the harness funds in the application's genesis.
+    LedgerTransfers,
+}
+
+impl LoadKind {
+    /// The size of a signed transfer.
+    pub(super) const TRANSFER_BYTES: usize = 144;
+
+    pub fn is_random(&self) -> bool {
+        *self == Self::Random
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +69,7 @@ pub struct Sender {
 impl Default for Load {
     fn default() -> Self {
         Self {
+            kind: LoadKind::Random,
             transactions_per_second: 1000.0,
             transaction_bytes: [150, 350],
             senders: 100_000,

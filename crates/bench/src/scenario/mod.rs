@@ -1,5 +1,6 @@
 //! Scenario files: the cluster, network, load, faults and expected limits of one run.
 
+mod change;
 mod expect;
 mod fault;
 mod load;
@@ -9,17 +10,24 @@ mod source;
 mod tests;
 mod validation;
 
+use std::path::PathBuf;
+
 use serde::{Deserialize, Serialize};
-use tiercert_devnet::{ClusterSpec, Link};
+use tiercert_devnet::{ApplicationSpec, ClusterSpec, Link};
 use tiercert_types::{Parameters, development::CombineMode};
 
 use self::network::{NetworkChange, is_link_between};
 use crate::time::{convert_to_seconds, convert_to_us};
+pub use change::Change;
+pub(crate) use change::Rosters;
 pub use expect::{Expect, Settled};
-pub use fault::{Count, Direction, Fault, FaultKind, Role, Target};
-pub use load::{Burst, Load, Sender};
+pub use fault::{Count, Direction, Fault, FaultKind, Group, Role, Target};
+pub use load::{Burst, Load, LoadKind, Sender};
 pub use network::Network;
 pub use source::ScenarioError;
+
+/// A small load is uneven among the hosts, which divide the accounts equally.
+const MIN_ACCOUNT_COUNT: usize = 4000;
 
 /// Obtain one from [`Scenario::read`] or [`Scenario::parse`], which validate it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,8 +46,12 @@ pub struct Scenario {
     pub network: Network,
     pub combine: Combine,
     pub parameters: Parameters,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub application: Option<Application>,
     pub load: Load,
     pub faults: Vec<Fault>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Change>,
     pub expect: Expect,
 }
 
@@ -49,6 +61,16 @@ pub struct Region {
     pub name: String,
     #[serde(default = "get_default_weight")]
     pub weight: f64,
+}
+
+/// The ABCI application that every node runs as its child.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Application {
+    /// `{address}`, `{port}` and `{directory}` are replaced.
+    pub command: String,
+    /// A CometBFT genesis, relative to the working directory.
+    pub genesis: Option<PathBuf>,
 }
 
 fn get_default_weight() -> f64 {
@@ -79,8 +101,10 @@ impl Default for Scenario {
             network: Network::default(),
             combine: Combine::default(),
             parameters: Parameters::default(),
+            application: None,
             load: Load::default(),
             faults: Vec::new(),
+            changes: Vec::new(),
             expect: Expect::default(),
         }
     }
@@ -93,21 +117,26 @@ impl Default for Combine {
 }
 
 impl Scenario {
-    /// Returns the number of validators in each region, rounded by largest remainder.
+    /// Returns the number of validators that the genesis has in each region.
     pub fn get_region_sizes(&self) -> Vec<usize> {
+        self.distribute_validators(self.validators)
+    }
+
+    /// Divides `validator_count` among the regions, rounded by largest remainder.
+    fn distribute_validators(&self, validator_count: usize) -> Vec<usize> {
         let total_weight: f64 = self.regions.iter().map(|region| region.weight).sum();
         let quotas: Vec<f64> =
-            self.regions.iter().map(|region| region.weight / total_weight * self.validators as f64).collect();
+            self.regions.iter().map(|region| region.weight / total_weight * validator_count as f64).collect();
         let mut sizes: Vec<usize> = quotas.iter().map(|quota| *quota as usize).collect();
         let mut order: Vec<usize> = (0..sizes.len()).collect();
         order.sort_by(|&left, &right| quotas[right].fract().total_cmp(&quotas[left].fract()));
-        for &region in order.iter().take(self.validators - sizes.iter().sum::<usize>()) {
+        for &region in order.iter().take(validator_count - sizes.iter().sum::<usize>()) {
             sizes[region] += 1;
         }
         sizes
     }
 
-    /// Returns each validator's region name. The validators of a region have consecutive indices.
+    /// Returns the region name of each validator of the genesis. The validators of a region have consecutive indices.
     pub fn assign_regions(&self) -> Vec<String> {
         let regions = self.regions.iter().zip(self.get_region_sizes());
         regions.flat_map(|(region, size)| std::iter::repeat_n(region.name.clone(), size)).collect()
@@ -117,6 +146,19 @@ impl Scenario {
     pub fn configure_cluster(&self, spec: ClusterSpec) -> ClusterSpec {
         let (parameters, network) = (self.parameters.clone(), self.network.get_injected_spec());
         ClusterSpec { block_interval_ms: self.block_interval_ms, parameters, network, ..spec }
+    }
+
+    /// Returns the application without its ports.
+    pub fn get_application_spec(&self) -> Option<ApplicationSpec> {
+        let Application { command, genesis } = self.application.clone()?;
+        Some(ApplicationSpec { genesis, command, base_port: None })
+    }
+
+    /// Returns the number of accounts of a load of transfers. An account sends one at a time, so there are enough for
+    /// twice the peak rate until the deadline.
+    pub(crate) fn count_accounts(&self) -> usize {
+        let count = 2.0 * self.load.estimate_peak_rate(|_| 1.0) * self.deadline_ms as f64 / 1e3;
+        (count.min(2.0 * self.estimate_transaction_count()) as usize).max(MIN_ACCOUNT_COUNT)
     }
 
     /// Returns the number of measured slots.
@@ -144,11 +186,12 @@ impl Scenario {
         self.load.estimate_total(self.get_run_s(), |_| 1.0)
     }
 
-    /// Returns the start of the first fault or burst that begins after the warm-up has ended.
+    /// Returns the start of the first fault, burst or change that begins after the warm-up has ended.
     pub fn find_first_disturbance_s(&self) -> Option<f64> {
         let times = self.faults.iter().filter_map(|fault| fault.at_s);
         times
             .chain(self.load.bursts.iter().map(|burst| burst.at_s))
+            .chain(self.changes.iter().map(|change| change.at_s))
             .filter(|&at_s| at_s > 0.0)
             .reduce(f64::min)
     }
@@ -184,7 +227,10 @@ impl Scenario {
     fn estimate_online_sizes(&self) -> Vec<f64> {
         let mut sizes: Vec<f64> = self.get_region_sizes().into_iter().map(|size| size as f64).collect();
         let is_lasting = |fault: &&Fault| fault.at_s.is_none() && fault.duration_s.is_none();
-        for fault in self.faults.iter().filter(is_lasting).filter(|fault| fault.kind.halts_process()) {
+        let halts_validators = |fault: &&Fault| {
+            fault.kind.halts_process() && matches!(fault.target.group, None | Some(Group::Leavers))
+        };
+        for fault in self.faults.iter().filter(is_lasting).filter(halts_validators) {
             let region = fault.target.region.as_ref().and_then(|name| self.find_region(name));
             let group = if let Some(region) = region { &mut sizes[region..=region] } else { &mut sizes[..] };
             let group_size = group.iter().sum::<f64>().max(1.0);

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use toml::{Table, Value, de::DeTable};
 
-use super::{Scenario, validation::KeyError};
+use super::{LoadKind, Scenario, validation::KeyError};
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -52,6 +52,9 @@ fn build_scenario(root: Value) -> Result<Scenario, KeyError> {
         return Err(KeyError::new("parameters.combine_mode", "set `combine.mode` instead"));
     }
     scenario.parameters.combine_mode = scenario.combine.mode;
+    if !scenario.load.kind.is_random() && !has_key("load.transaction_bytes") {
+        scenario.load.transaction_bytes = [LoadKind::TRANSFER_BYTES; 2];
+    }
     if !has_key("network.links") {
         let regions = &scenario.regions;
         let is_known = |name: &String| regions.iter().any(|region| region.name == *name);

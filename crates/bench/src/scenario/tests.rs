@@ -30,6 +30,31 @@ fn errors_name_the_key_and_the_line() {
         ),
         ("validators = 4\nregions = [{ name = \"x\" }, { name = \"y\" }]", "no link between \"x\" and \"y\""),
         ("validators = 4\nname = ", "line 2"),
+        ("validators = 4\n[[changes]]\nat_s = 1\nvalidators = 3", "line 4: key `changes[0].validators`"),
+        (
+            "validators = 4\nchanges = [{ at_s = 1, validators = 9, replace = 5 }]",
+            "must be from 0 to 4, not 5",
+        ),
+        (
+            "validators = 4\nchanges = [{ at_s = 2, validators = 5 }, { at_s = 1, validators = 6 }]",
+            "`changes[1].at_s`: must be from 2 to 120",
+        ),
+        (
+            "validators = 3000\nchanges = [{ at_s = 1, validators = 3000, replace = 3000 }]",
+            "need 6000 validators",
+        ),
+        ("validators = 4\nfaults = [{ kind = 'kill', target.epoch = 1 }]", "must be from 0 to 0, not 1"),
+        ("validators = 4\nfaults = [{ kind = 'kill', target.group = 'joiners' }]", "without any node"),
+        (
+            "validators = 4\nfollowers = 3\nfaults = [{ kind = 'partition', target.group = 'followers' }]",
+            "cannot be `followers` for kind `partition`",
+        ),
+        ("validators = 4\nexpect.max_activation_s = 1", "needs an entry in `changes`"),
+        ("validators = 4\nload.kind = 'ledger_transfers'", "needs the ledger as `[application]`"),
+        (
+            "validators = 4\nload.kind = 'ledger_transfers'\napplication = { command = 'x', genesis = 'y' }",
+            "`application.genesis`: must be absent",
+        ),
         ("validators = 4\nfaults = [{ kind = 'stop', target.validator = 4 }]", "must be from 0 to 3, not 4"),
         (
             "validators = 4\nfaults = [{ kind = 'stop', target.count = 1, jitter_s = 1 }]",
@@ -118,5 +143,9 @@ fn every_shipped_scenario_is_valid_at_any_size() {
     for (path, count) in paths.iter().flat_map(|path| [(path, 10), (path, 2000)]) {
         let scenario = Scenario::read(path, &[format!("validators={count}")]).unwrap();
         assert_eq!(path.file_stem().unwrap().to_str(), Some(&scenario.name[..]));
+    }
+    // These fix the size of every epoch.
+    for entry in root.join("changes").read_dir().unwrap() {
+        Scenario::read(&entry.unwrap().path(), &[]).unwrap();
     }
 }

@@ -6,7 +6,9 @@ use tiercert_crypto::MAX_SHARE_WIDTH;
 use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
 use toml::Value;
 
-use super::{Burst, Fault, FaultKind, Role, Scenario, Target, network::is_link_between};
+use super::{
+    Burst, Fault, FaultKind, Group, LoadKind, Role, Rosters, Scenario, Target, network::is_link_between,
+};
 
 /// Each payload starts with a unique prefix of this size.
 const MIN_PAYLOAD_BYTES: usize = 16;
@@ -15,6 +17,9 @@ const MAX_DELAY_MS: f64 = 10_000.0;
 const MAX_RATE: f64 = 1e6;
 const MBIT_S_RANGE: RangeInclusive<f64> = 0.01..=1e6;
 const MAX_ENTRY_COUNT: usize = 1000;
+/// Their genesis has about 200 MB, of the 256 MiB that a node reads.
+const MAX_ACCOUNT_COUNT: usize = 2_000_000;
+const VALIDATOR_RANGE: RangeInclusive<f64> = 4.0..=4000.0;
 
 #[derive(Debug, thiserror::Error)]
 #[error("key `{key}`: {message}")]
@@ -64,7 +69,7 @@ fn check_arrivals(key: &str, rate: f64, sizes: Option<[usize; 2]>) -> Result<(),
 
 impl Scenario {
     pub(crate) fn validate(&self) -> Result<(), KeyError> {
-        check_range("validators", self.validators as f64, 4.0..=4000.0)?;
+        check_range("validators", self.validators as f64, VALIDATOR_RANGE)?;
         check_range("followers", self.followers as f64, 0.0..=tiercert_devnet::MAX_FOLLOWER_COUNT as f64)?;
         require(
             self.followers == 0 || self.followers >= self.regions.len(),
@@ -81,6 +86,7 @@ impl Scenario {
         check_range("combine.share_width", share_width, 1.0..=MAX_SHARE_WIDTH as f64)?;
         for (key, count) in [
             ("faults", self.faults.iter().map(|fault| fault.get_occurrence_count().max(1)).sum()),
+            ("changes", self.changes.len()),
             ("network.changes", self.network.changes.len()),
             ("load.bursts", self.load.bursts.len()),
             ("load.named_senders", self.load.named_senders.len()),
@@ -94,10 +100,61 @@ impl Scenario {
         self.validate_network()?;
         self.validate_packets()?;
         self.validate_network_changes()?;
-        self.validate_load()?;
+        let rosters = self.validate_changes()?;
+        self.validate_load(&rosters)?;
+        self.validate_application()?;
         self.validate_expect()?;
         let mut faults = self.faults.iter().enumerate();
-        faults.try_for_each(|(index, fault)| self.validate_fault(&format!("faults[{index}]"), fault))
+        faults
+            .try_for_each(|(index, fault)| self.validate_fault(&format!("faults[{index}]"), fault, &rosters))
+    }
+
+    fn validate_application(&self) -> Result<(), KeyError> {
+        let (load, application) = (&self.load, self.application.as_ref());
+        let has_command = application.is_none_or(|application| !application.command.trim().is_empty());
+        require(has_command, "application.command", "must not be empty")?;
+        let has_subject = application.is_some() || self.expect.max_success_p99_ms.is_none();
+        require(has_subject, "expect.max_success_p99_ms", "needs `[application]`")?;
+        if load.kind.is_random() {
+            return Ok(());
+        }
+        require(application.is_some(), "load.kind", "needs the ledger as `[application]`")?;
+        let message =
+            "must be absent with `load.kind = \"ledger_transfers\"`, for which the harness writes it";
+        require(
+            application.is_none_or(|application| application.genesis.is_none()),
+            "application.genesis",
+            message,
+        )?;
+        let burst_sizes = load.bursts.iter().filter_map(|burst| burst.transaction_bytes);
+        let sender_sizes = load.named_senders.iter().filter_map(|sender| sender.transaction_bytes);
+        let mut sizes = burst_sizes.chain(sender_sizes).chain([load.transaction_bytes]).flatten();
+        let message =
+            format!("allows no `transaction_bytes` but those of a transfer, {}", LoadKind::TRANSFER_BYTES);
+        require(sizes.all(|bytes| bytes == LoadKind::TRANSFER_BYTES), "load.kind", &message)?;
+        let count = self.count_accounts();
+        let message = format!(
+            "needs {count} accounts, but the limit is {MAX_ACCOUNT_COUNT}: lower the rate or `deadline_ms`"
+        );
+        require(count <= MAX_ACCOUNT_COUNT, "load.kind", &message)
+    }
+
+    fn validate_changes(&self) -> Result<Rosters, KeyError> {
+        let (mut earliest_s, mut previous_count) = (-self.warmup_s, self.validators);
+        for (index, change) in self.changes.iter().enumerate() {
+            let format_key = |name: &str| format!("changes[{index}].{name}");
+            check_range(&format_key("at_s"), change.at_s, earliest_s..=self.duration_s)?;
+            check_range(&format_key("validators"), change.validators as f64, VALIDATOR_RANGE)?;
+            let max_replaced_count = previous_count.min(change.validators) as f64;
+            check_range(&format_key("replace"), change.replace as f64, 0.0..=max_replaced_count)?;
+            let has_empty_region = self.distribute_validators(change.validators).contains(&0);
+            require(!has_empty_region, &format_key("validators"), "leaves a region without a validator")?;
+            (earliest_s, previous_count) = (change.at_s, change.validators);
+        }
+        let rosters = self.plan_rosters();
+        let (count, max_count) = (rosters.regions.len(), VALIDATOR_RANGE.end());
+        let message = format!("need {count} validators in all epochs together, but the limit is {max_count}");
+        require(count as f64 <= *max_count, "changes", &message).map(|()| rosters)
     }
 
     fn check_region(&self, key: &str, name: &str) -> Result<usize, KeyError> {
@@ -238,6 +295,8 @@ impl Scenario {
             require(limit.is_none() || self.find_first_disturbance_s().is_some(), key, message)?;
         }
         let has_reference = self.load.bursts.iter().any(Burst::is_in_warmup);
+        let has_subject = expect.max_activation_s.is_none() || !self.changes.is_empty();
+        require(has_subject, "expect.max_activation_s", "needs an entry in `changes`")?;
         let message = "needs a burst within the warm-up, to find the best throughput";
         require(
             expect.min_throughput_fraction.is_none() || has_reference,
@@ -246,7 +305,7 @@ impl Scenario {
         )
     }
 
-    fn validate_load(&self) -> Result<(), KeyError> {
+    fn validate_load(&self, rosters: &Rosters) -> Result<(), KeyError> {
         let load = &self.load;
         check_arrivals("load", load.transactions_per_second, Some(load.transaction_bytes))?;
         check_range("load.senders", load.senders as f64, 1.0..=1e12)?;
@@ -271,7 +330,7 @@ impl Scenario {
             check_range(
                 &format!("{key}.entry"),
                 f64::from(sender.entry),
-                0.0..=(self.validators - 1) as f64,
+                0.0..=(rosters.regions.len() - 1) as f64,
             )?;
             check_arrivals(&key, sender.transactions_per_second, sender.transaction_bytes)?;
         }
@@ -290,7 +349,7 @@ impl Scenario {
         require(last_start_s <= self.duration_s, &format!("{key}.repeat"), &message)
     }
 
-    fn validate_fault(&self, key: &str, fault: &Fault) -> Result<(), KeyError> {
+    fn validate_fault(&self, key: &str, fault: &Fault, rosters: &Rosters) -> Result<(), KeyError> {
         check_range(&format!("{key}.at_s"), fault.at_s, -self.warmup_s..=self.duration_s)?;
         check_range(&format!("{key}.duration_s"), fault.duration_s, 0.0..=MAX_DURATION_S)?;
         check_range(&format!("{key}.probability"), fault.probability, 0.0..=1.0)?;
@@ -329,14 +388,28 @@ impl Scenario {
         )?;
         let message = "is required for a target with a `role`";
         require(target.role.is_none() || fault.at_s.is_some(), &format!("{key}.at_s"), message)?;
-        self.validate_target(format!("{key}.target"), target)
+        let applies_to_followers = kind.halts_process() || kind == FaultKind::ClockSkew;
+        let message = format!(
+            "cannot be `followers` for kind `{kind}`, which affects only messages between validators"
+        );
+        require(
+            applies_to_followers || target.group != Some(Group::Followers),
+            &format!("{key}.target.group"),
+            &message,
+        )?;
+        self.validate_target(format!("{key}.target"), target, rosters)
     }
 
-    fn validate_target(&self, key: String, target: &Target) -> Result<(), KeyError> {
+    fn validate_target(&self, key: String, target: &Target, rosters: &Rosters) -> Result<(), KeyError> {
         check_range(
             &format!("{key}.validator"),
             target.validator.map(f64::from),
-            0.0..=(self.validators - 1) as f64,
+            0.0..=(rosters.regions.len() - 1) as f64,
+        )?;
+        check_range(
+            &format!("{key}.epoch"),
+            target.epoch.map(|epoch| epoch as f64),
+            0.0..=self.changes.len() as f64,
         )?;
         let is_alone =
             target.validator.is_none() || Target { validator: None, ..target.clone() } == Target::default();
@@ -345,20 +418,35 @@ impl Scenario {
         require(
             *target != Default::default(),
             &key,
-            "needs `fraction`, `count`, `region`, `host`, `role` or `validator`",
+            "needs `fraction`, `count`, `region`, `host`, `group`, `epoch`, `role` or `validator`",
         )?;
         require(
             target.fraction.is_none() || target.count.is_none(),
             &key,
             "has both `fraction` and `count`",
         )?;
-        let has_group = target.fraction.is_some() || target.region.is_some() || target.host.is_some();
+        let has_group = target.fraction.is_some()
+            || target.region.is_some()
+            || target.host.is_some()
+            || target.group.is_some()
+            || target.epoch.is_some();
         require(target.role.is_none() || !has_group, &key, "may combine `role` only with `count`")?;
-        let group_size = match &target.region {
-            Some(name) => self.get_region_sizes()[self.check_region(&format!("{key}.region"), name)?],
-            None => self.validators,
-        };
-        let size = target.get_size(group_size, self.validators);
+        let mut candidates = rosters.list_candidates(target, self.followers);
+        require(!candidates.is_empty(), &key, "has a `group` or an `epoch` without any node")?;
+        if let Some(name) = &target.region {
+            let region = self.check_region(&format!("{key}.region"), name)?;
+            // The followers take the regions in turn.
+            let get_region = |node: usize| {
+                rosters
+                    .regions
+                    .get(node)
+                    .copied()
+                    .unwrap_or_else(|| (node - rosters.regions.len()) % self.regions.len())
+            };
+            candidates.retain(|&node| get_region(node as usize) == region);
+        }
+        let group_size = candidates.len();
+        let size = target.get_size(group_size, rosters.get_reference_size(target));
         check_range(&format!("{key}.count"), size as f64, 0.0..=group_size as f64)
     }
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod availability;
+mod changes;
 mod disks;
 mod epochs;
 mod exemptions;

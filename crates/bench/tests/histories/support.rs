@@ -1,6 +1,6 @@
 //! A really certified history for the tests to modify.
 
-use std::{os::unix::process::ExitStatusExt, process::ExitStatus};
+use std::{collections::BTreeMap, os::unix::process::ExitStatusExt, process::ExitStatus};
 
 use tiercert_bench::{
     Host, Recording, check_promises,
@@ -11,7 +11,7 @@ use tiercert_bench::{
 use tiercert_client::Height;
 use tiercert_crypto::testing::TestChain;
 use tiercert_report::results::{Summary, UnexpectedExit};
-use tiercert_types::{EpochStart, FinalBlock, Level};
+use tiercert_types::{EpochStart, FinalBlock, Level, PublicKey};
 
 pub const FIRST_SLOT: u64 = 100;
 pub const SLOT_US: i64 = 500_000;
@@ -45,16 +45,26 @@ impl Run {
 
     /// Each item has the keys of an epoch, and the slots of its blocks. The first one has all nodes.
     pub fn with_epochs(epochs: &[(TestChain, &[u64])]) -> Self {
+        Self::with_joiners(epochs, BTreeMap::new(), &[])
+    }
+
+    /// As [`Self::with_epochs`], for later epochs with `joiner_keys`, and with `overrides` of the scenario.
+    pub fn with_joiners(
+        epochs: &[(TestChain, &[u64])],
+        joiner_keys: BTreeMap<u32, PublicKey>,
+        overrides: &[&str],
+    ) -> Self {
         let chain = epochs[0].0.clone();
         let node_count = chain.genesis.validators.len() as u32;
         assert_eq!(chain.genesis.block_interval_ms as i64 * 1000, SLOT_US);
+        let overrides = overrides.iter().map(ToString::to_string).chain([format!("validators={node_count}")]);
         let header = Header {
             id: None,
-            scenario: Scenario::parse(SCENARIO, &[format!("validators={node_count}")]).unwrap(),
+            scenario: Scenario::parse(SCENARIO, &Vec::from_iter(overrides)).unwrap(),
             hosts: Vec::new(),
             host: 0,
             genesis: (*chain.genesis).clone(),
-            joiner_keys: Default::default(),
+            joiner_keys,
             first_slot: FIRST_SLOT,
             has_joined_late: false,
             join_time_us: None,

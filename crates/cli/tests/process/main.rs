@@ -3,6 +3,7 @@
 mod api;
 mod application;
 mod bench;
+mod bench_changes;
 mod catch_up;
 mod ceremony;
 mod development;

@@ -14,10 +14,12 @@ use crate::{
     confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Point, group_runs},
-    results::Summary,
+    phases::list_phases,
+    results::{Percentiles, Round, Summary},
 };
 
 const LEVEL_COLORS: [&str; 3] = ["#2b7bd6", "#d97a00", "#1a9850"];
+const CHANGE_COLOR: &str = "#d6405c";
 
 pub fn render_run(run: &Summary) -> String {
     let groups = group_runs(slice::from_ref(run));
@@ -47,10 +49,12 @@ pub fn render_run(run: &Summary) -> String {
     };
     let sections = [
         ("Finality", "finality", render_levels(point)),
+        ("Changes of the validator set", "changes", render_changes(run)),
         ("Subscribers", "subscribers", render_subscribers(run)),
         ("Faults and limits", "faults", render_faults(run)),
         ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
         ("Transaction latency", "transactions", latency::render_transactions(group)),
+        ("Results of the application", "results", render_executions(run)),
         ("What dropping timeouts would hide", "timeouts", failures::render_timeouts(&groups)),
         ("Resources", "cost", cost::render_usage(group, &sizes)),
         ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
@@ -92,10 +96,69 @@ fn render_levels(point: &Point) -> Markup {
     }
 }
 
+fn render_changes(run: &Summary) -> Markup {
+    let phases = list_phases(run);
+    if phases.is_empty() {
+        return html! {};
+    }
+    let trace_round =
+        |round: &Round| (round.time_s, round.latency_ms.full.or(round.late_full_ms).unwrap_or(f64::INFINITY));
+    let series = phases.iter().enumerate().map(|(index, phase)| {
+        let is_first_of_kind = phases[..index].iter().all(|other| other.is_change != phase.is_change);
+        let (label, color) = if phase.is_change {
+            ("during a change", CHANGE_COLOR)
+        } else {
+            ("before and after", LEVEL_COLORS[0])
+        };
+        Series::new(
+            if is_first_of_kind { label } else { "" },
+            color,
+            Stroke::Primary,
+            phase.rounds.iter().map(trace_round),
+        )
+    });
+    let chart =
+        latency::build_timeline("Each round at level full".into(), series.collect(), run.layout.deadline_ms);
+    let phase_rows = phases.iter().map(|phase| {
+        let latencies = format_percentiles(phase.compute_full_latency_ms());
+        let counts =
+            [phase.rounds.len(), phase.count_timeouts(), phase.count_missed_slots()].map(format_count);
+        [vec![phase.label.clone()], counts.into(), latencies.into()].concat()
+    });
+    let epoch_rows = run.epochs.iter().skip(1).map(|epoch| {
+        let counts = [epoch.epoch, epoch.validators as u64, epoch.first_height].map(format_count);
+        let times =
+            [epoch.approval_time_s, epoch.activation_s].map(|time_s| format_time(time_s, "not observed"));
+        [&counts[..], &times].concat()
+    });
+    html! {
+        p { "A change lasts from the submission of its approvals to the first block of its epoch." }
+        (render_charts(&[chart]))
+        (render_table(&["Phase", "Rounds", "Timeouts", "Missed slots", "p50", "p99", "Slowest"], phase_rows))
+        (render_table(&["Epoch", "Validators", "First height", "Approvals at", "Activation"], epoch_rows))
+    }
+}
+
+fn render_executions(run: &Summary) -> Markup {
+    let rows = run.executions.map(|own| {
+        let counts = [run.transactions.scheduled, own.succeeded, own.failed].map(format_count);
+        [counts, format_percentiles(own.latency_ms)].concat()
+    });
+    render_table(&["Transactions", "Succeeded", "Failed", "p50 to the proof", "p99", "Slowest"], rows)
+}
+
+fn format_percentiles(latency: Percentiles) -> [String; 3] {
+    [latency.p50, latency.p99, latency.max]
+        .map(|latency_ms| format_latency(latency_ms.unwrap_or(f64::INFINITY)))
+}
+
+fn format_time(time_s: Option<f64>, placeholder: &str) -> String {
+    time_s.map_or(placeholder.into(), |time_s| format_number(time_s) + " s")
+}
+
 fn render_subscribers(run: &Summary) -> Markup {
     let rows = run.subscribers.rounds.map(|rounds| {
-        let latencies = [rounds.latency_ms.p50, rounds.latency_ms.p99, rounds.latency_ms.max]
-            .map(|latency_ms| format_latency(latency_ms.unwrap_or(f64::INFINITY)));
+        let latencies = format_percentiles(rounds.latency_ms);
         let counts = [run.subscribers.count, rounds.scheduled, rounds.timed_out].map(format_count);
         [counts, latencies].concat()
     });
@@ -103,9 +166,6 @@ fn render_subscribers(run: &Summary) -> Markup {
 }
 
 fn render_faults(run: &Summary) -> Markup {
-    let format_time = |time_s: Option<f64>, absent: &str| {
-        time_s.map_or(absent.into(), |time_s| format_number(time_s) + " s")
-    };
     let faults = run.faults.iter().map(|fault| {
         let times = [
             format_time(fault.start_s, "the start"),
