@@ -3,12 +3,14 @@
 mod application;
 mod ceremony;
 mod config;
+mod control;
 mod datagram;
 mod follower;
 mod handover;
 mod log;
 mod message;
 mod proof;
+mod results;
 mod transport;
 mod validator;
 
@@ -22,16 +24,18 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 11] = [
+pub const TARGETS: [(&str, Constructor); 13] = [
     ("application", || Box::new(application::ApplicationTarget::new())),
     ("ceremony", || Box::new(ceremony::CeremonyTarget::new())),
     ("config", || Box::new(config::ConfigTarget::new())),
+    ("control", || Box::new(control::ControlTarget)),
     ("datagram", || Box::new(datagram::DatagramTarget)),
     ("handover", || Box::new(handover::HandoverTarget::new())),
     ("follower", || Box::new(follower::FollowerTarget::new())),
     ("log", || Box::new(log::LogTarget)),
     ("message", || Box::new(message::MessageTarget)),
     ("proof", || Box::new(proof::ProofTarget::new())),
+    ("results", || Box::new(results::ResultsTarget)),
     ("transport", || Box::new(transport::TransportTarget::new())),
     ("validator", || Box::new(validator::ValidatorTarget)),
 ];
