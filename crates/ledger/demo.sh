@@ -35,7 +35,7 @@ sign_transfer() {
 printf '\nAlice has 1000. She pays Bob 600 through the follower, and he verifies her proof offline.\n'
 transaction=(--payload "$(sign_transfer --amount 600 --nonce 0)" --expires-at-ms "$(($(date +%s) + 60))000")
 tiercert submit "${connection[@]}" "${transaction[@]}" --result --json > proof.json
-tiercert verify --genesis devnet/genesis.json "${transaction[@]}" proof.json
+tiercert verify --genesis devnet/genesis.json "${transaction[@]}" --result proof.json
 
 printf '\nShe tries to pay another 600.\n'
 if tiercert submit "${connection[@]}" --payload "$(sign_transfer --amount 600 --nonce 1)" --result; then

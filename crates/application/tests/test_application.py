@@ -144,6 +144,8 @@ class Connection(socketserver.StreamRequestHandler):
         responses, is_mempool = [], False
         while length := read_varint(self.rfile):
             [(number, request)] = decode_fields(self.rfile.read(length))
+            # Proposals and vote extensions would need the state of a block that may not be executed yet.
+            application.require_condition(number in CALLS, f"a request with field {number}")
             call = CALLS[number]
             is_mempool |= call == "CheckTx"
             if call == "CheckTx" and dict(decode_fields(request)).get(2) == 1:

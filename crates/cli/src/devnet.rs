@@ -281,14 +281,29 @@ fn print_instructions(layout: &Layout, api_url: &str) -> anyhow::Result<()> {
     let quote = |path: &Path| shlex::try_quote(&path.to_string_lossy()).map(String::from);
     let program = quote(&PathBuf::from(std::env::args_os().next().unwrap_or("tiercert".into())))?;
     let genesis = quote(&layout.get_genesis_path())?;
-    print_line(format_args!(
-        r#"{} validators are saving blocks. Their URLs, pids and logs are listed in {}.
-Ctrl-C stops them. In another terminal, send a transaction and verify its proof:
+    let example = match layout.genesis.application {
+        None => format!(
+            r#"send a transaction and verify its proof:
 
   curl -s '{api_url}/v1/transactions?wait=full' -H 'content-type: application/json' \
     -d '{{"payload": "68656c6c6f", "expires_at_ms": '$(($(date +%s) + 60))'000}}' > proof.json
   {program} verify --genesis {genesis} proof.json
+"#
+        ),
+        Some(_) => format!(
+            r#"set PAYLOAD to a transaction of the application in hex, and prove its success:
+
+  {program} submit --genesis {genesis} --endpoint {api_url} --payload "$PAYLOAD" --result --json > proof.json
+  {program} verify --genesis {genesis} --result proof.json
+
+A signed transaction may need the chain_id, which is {}.
 "#,
+            layout.genesis.chain_id
+        ),
+    };
+    print_line(format_args!(
+        "{} validators are saving blocks. Their URLs, pids and logs are listed in {}.\n\
+         Ctrl-C stops them. In another terminal, {example}",
         layout.validators.len(),
         layout.get_manifest_path().display(),
     ))

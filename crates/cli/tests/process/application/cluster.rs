@@ -14,7 +14,7 @@ use tiercert_types::{ApplicationState, ExecutionProof, Level, ResultProof, State
 use crate::support::*;
 
 pub const FOLLOWER: u32 = 4;
-const TEST_APPLICATION: &str =
+pub const TEST_APPLICATION: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../application/tests/test_application.py");
 
 pub fn build_transaction(payload: &str) -> Transaction {

@@ -5,9 +5,33 @@ mod faults;
 mod ledger;
 mod limits;
 
-use std::fs;
+use std::{fs, process::Command};
 
+use rustix::process::Signal;
+
+use self::cluster::TEST_APPLICATION;
 use crate::support::*;
+
+#[test]
+fn commands_that_devnet_prints_prove_only_a_success() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["devnet", "--validators", "4", "--application-command"]);
+    command.arg(format!("'{TEST_APPLICATION}' {{address}} {{directory}}"));
+    let mut devnet = workspace.spawn_command(command);
+    let output =
+        wait_for("the example", || Some(devnet.read_stdout()).filter(|text| text.contains("chain_id")));
+    let script = Vec::from_iter(output.lines().filter(|line| line.starts_with("  "))).join("\n");
+    for (payload, expected_code) in [("pass", 0), ("fail", 1)] {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script]).env("PAYLOAD", const_hex::encode(payload));
+        workspace.spawn_command(shell).assert_exit(expected_code, "");
+        let proof = fs::read_to_string(workspace.get_path("proof.json")).unwrap();
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&proof).unwrap()["code"], expected_code);
+    }
+    devnet.send_signal(Signal::TERM);
+    devnet.assert_exit(0, "");
+}
 
 #[test]
 fn init_accepts_only_the_application_genesis_of_the_chain() {
