@@ -1,6 +1,7 @@
 // A client that trusts the genesis and no endpoint. A faulty endpoint costs time, never a wrong answer.
 
 import { ApplicationReader } from "./application.js";
+import { type BatchResult, submitBatch } from "./batch.js";
 import {
   computeBlockHash,
   computeTransactionId,
@@ -69,6 +70,14 @@ export class Client {
     timeoutMs?: number,
   ): Promise<Served<TransactionProof>> {
     return submitTransaction(this.#reader, transaction, level, timeoutMs);
+  }
+
+  /**
+   * Submits up to 4,096 transactions of up to 1 MiB together, as `splitBatches` returns them, without waiting for
+   * finality. After an `overloaded` result no later transaction has entered the pool, so resending from there keeps the order.
+   */
+  submitBatch(transactions: Transaction[]): Promise<Served<BatchResult[]>> {
+    return submitBatch(this.#reader, transactions);
   }
 
   /**

@@ -47,12 +47,16 @@ function redactPath(text: string, basePath: string): string {
   return text.replace(/\S+/g, (word) => (patterns.some((pattern) => word.includes(pattern)) ? "***" : word));
 }
 
+function convertError(error: unknown, basePath: string): ApiError {
+  const { code, message, earliest_height } = error as Record<string, unknown>;
+  const hasHeight = code === "pruned" && Number.isSafeInteger(earliest_height);
+  const text = redactPath(sanitizeText(message), basePath);
+  return new ApiError(sanitizeText(code), text, hasHeight ? (earliest_height as number) : undefined);
+}
+
 function parseRefusal(text: string, status: number, basePath: string): ApiError {
   try {
-    const { code, message, earliest_height } = JSON.parse(text).error;
-    const earliestHeight =
-      code === "pruned" && Number.isSafeInteger(earliest_height) ? earliest_height : undefined;
-    return new ApiError(sanitizeText(code), redactPath(sanitizeText(message), basePath), earliestHeight);
+    return convertError(JSON.parse(text).error, basePath);
   } catch {
     return new ApiError(`http_${status}`, "the response is not an API error");
   }
@@ -128,15 +132,16 @@ function decodePercent(text: string): string {
 }
 
 export interface FetchOptions {
-  /** Makes the request a POST with this JSON. */
-  body?: string;
+  /** Makes the request a POST with this JSON or binary body. */
+  body?: string | Uint8Array;
   maxBytes?: number;
   timeoutMs?: number;
   progress?: Progress;
   signal?: AbortSignal;
 }
 
-const BODY_HEADERS = { "content-type": "application/json" };
+const JSON_HEADERS = { "content-type": "application/json" };
+const BINARY_HEADERS = { "content-type": "application/octet-stream" };
 /** A proxy that compresses a stream may hold back its events. Browsers ignore this header. */
 const STREAM_HEADERS = { "accept-encoding": "identity" };
 
@@ -171,14 +176,14 @@ export class Endpoint {
     path: string,
     signal: AbortSignal,
     headers: Record<string, string>,
-    body?: string,
+    body?: string | Uint8Array,
   ): Promise<Response> {
     const response = await fetchWithSharedLookup(this.#origin + this.#basePath + path, {
       method: body === undefined ? "GET" : "POST",
       headers: { ...this.#headers, ...headers },
       // With "error", a garbage collection disconnects `signal` from the request in Node.js 20 and 22.
       redirect: "manual",
-      body,
+      body: body as RequestInit["body"],
       signal,
     }).catch((error) => Promise.reject(signal.aborted ? error : describeFetchError(error)));
     if (!response.ok)
@@ -188,6 +193,11 @@ export class Endpoint {
         this.#basePath,
       );
     return response;
+  }
+
+  /** Converts the `error` of one transaction of a batch. */
+  convertError(error: unknown): ApiError {
+    return convertError(error, this.#basePath);
   }
 
   async fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
@@ -205,7 +215,7 @@ export class Endpoint {
       const response = await this.#sendRequest(
         path,
         attempt.signal,
-        body === undefined ? {} : BODY_HEADERS,
+        body === undefined ? {} : typeof body === "string" ? JSON_HEADERS : BINARY_HEADERS,
         body,
       );
       return await readText(response, attempt.signal, maxBytes, progress);

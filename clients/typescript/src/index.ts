@@ -1,3 +1,4 @@
+export { type BatchResult, splitBatches } from "./batch.js";
 export { Client, type ClientOptions } from "./client.js";
 export { computeBlockHash, computeTransactionId, VerificationError } from "./encoding.js";
 export { PrunedError, type Served } from "./endpoints.js";

@@ -25,6 +25,16 @@ export class NeverIncludedError extends Error {
 const MAX_PAYLOAD_BYTES = 65_536;
 const REJECTION_CODES: unknown[] = ["wrong_chain", "invalid_request", "too_large"];
 
+/** Throws if the payload is too large. */
+export function decodePayload({ payload }: Transaction): Uint8Array {
+  const bytes = decodeHex("payload", payload);
+  if (bytes.length > MAX_PAYLOAD_BYTES)
+    throw new RangeError(
+      `too_large: the payload has ${bytes.length} bytes, and the limit is ${MAX_PAYLOAD_BYTES}`,
+    );
+  return bytes;
+}
+
 /** Whether every endpoint rejects the transaction itself. No rejection is verified, so fewer decide nothing. */
 function isPermanent(errors: unknown[]): boolean {
   return errors.every((error) => REJECTION_CODES.includes(getErrorCode(error)));
@@ -63,11 +73,7 @@ export async function submitTransaction(
   timeoutMs: number | undefined,
 ): Promise<Served<TransactionProof>> {
   const id = computeTransactionId(transaction);
-  const byteCount = decodeHex("payload", transaction.payload).length;
-  if (byteCount > MAX_PAYLOAD_BYTES)
-    throw new RangeError(
-      `too_large: the payload has ${byteCount} bytes, and the limit is ${MAX_PAYLOAD_BYTES}`,
-    );
+  decodePayload(transaction);
   // It returns an error that no retry cures.
   const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome> | Error> => {
     try {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
     ClientId, Hash, Refusal, Transaction,
@@ -23,16 +24,27 @@ const SEND_TIMEOUT: Duration = Duration::from_millis(250);
 /// The least time that the protocol thread gets for a reply.
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A transaction whose size and expiry have been checked.
+#[derive(Debug)]
+pub struct Submission {
+    pub id: Hash,
+    pub transaction: Transaction,
+    /// From CheckTx, or 0 without it.
+    pub gas_wanted: u64,
+}
+
+/// One result for each [`Submission`] of a command.
+pub type Admissions = Vec<std::result::Result<(), Refusal>>;
+
 #[derive(Debug)]
 pub enum Command {
-    /// Adds a transaction, whose size and expiry have been checked, to the pool.
+    /// Adds transactions to the pool in order. After a refusal, the later ones must be refused too.
     Submit {
-        id: Hash,
-        transaction: Transaction,
-        /// From CheckTx, or 0 without it.
-        gas_wanted: u64,
+        submissions: Vec<Submission>,
         client: ClientId,
-        reply: oneshot::Sender<std::result::Result<(), Refusal>>,
+        /// Its part of `max_request_bytes` accounts for `submissions`, also if the client has gone.
+        request_body: Bytes,
+        reply: oneshot::Sender<Admissions>,
     },
     /// Stops forwarding a transaction that has failed a recheck of the application.
     Evict(Hash),

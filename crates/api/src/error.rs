@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::Serialize;
 use tiercert_application::{CheckError, RequestError};
-use tiercert_types::{NotReadyReason, Refusal, State};
+use tiercert_types::{NotReadyReason, Refusal, State, batch::BatchError};
 use utoipa::ToSchema;
 
 /// An application's text is cut to this length, so that an error response stays small.
@@ -88,6 +88,20 @@ impl ApiError {
         ErrorCode::Syncing.with_message("the validator is shutting down")
     }
 
+    pub fn get_text_length(&self) -> usize {
+        let ErrorDetail { message, check, .. } = &self.error;
+        message.len() + check.as_ref().map_or(0, |check| check.codespace.len() + check.log.len())
+    }
+
+    /// Keeps only the codes, for a response that has too many errors.
+    pub fn omit_texts(mut self) -> Self {
+        self.error.message = "omitted: submit it in a smaller batch".into();
+        if let Some(check) = &mut self.error.check {
+            (check.codespace, check.log) = Default::default();
+        }
+        self
+    }
+
     pub fn get_code(&self) -> ErrorCode {
         self.error.code
     }
@@ -150,6 +164,16 @@ impl From<CheckError> for ApiError {
                 response
             }
         }
+    }
+}
+
+impl From<BatchError> for ApiError {
+    fn from(error: BatchError) -> Self {
+        let code = match error {
+            BatchError::Truncated(_) => ErrorCode::InvalidRequest,
+            BatchError::TooLong => ErrorCode::TooLarge,
+        };
+        code.with_message(error.to_string())
     }
 }
 

@@ -37,11 +37,12 @@ mod socket;
 mod state;
 mod steady_clock;
 mod stream;
+mod submission;
 mod uploads;
 mod waits;
 
 pub use application::ApplicationHost;
-pub use command::Command;
+pub use command::{Admissions, Command, Submission};
 pub use ledger::Ledger;
 pub use server::serve;
 pub use steady_clock::SteadyInstant;

@@ -12,7 +12,7 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tiercert_types::{Limits, MAX_PAYLOAD_BYTES};
+use tiercert_types::{Limits, MAX_PAYLOAD_BYTES, batch::MAX_BATCH_BYTES};
 use tokio::time::timeout;
 
 use crate::{
@@ -40,13 +40,32 @@ pub(crate) struct Uploads {
     incomplete: Mutex<IncompleteBodies>,
 }
 
-fn ensure_length(length: usize, max_length: usize) -> Result<()> {
-    if length <= max_length {
-        return Ok(());
+/// The body that a route takes.
+#[derive(Clone, Copy)]
+enum BodyKind {
+    Batch,
+    Other,
+}
+
+impl BodyKind {
+    fn get_max_length(self) -> usize {
+        match self {
+            Self::Batch => MAX_BATCH_BYTES,
+            Self::Other => MAX_BODY_BYTES,
+        }
     }
-    Err(ErrorCode::TooLarge.with_message(format!(
-        "the request body exceeds {MAX_BODY_BYTES} bytes: a payload is at most {MAX_PAYLOAD_BYTES} bytes"
-    )))
+
+    fn ensure_length(self, length: usize, max_length: usize) -> Result<()> {
+        if length <= max_length {
+            return Ok(());
+        }
+        Err(ErrorCode::TooLarge.with_message(match self {
+            Self::Batch => format!("the request body exceeds the {MAX_BATCH_BYTES} bytes of a batch"),
+            Self::Other => format!(
+                "the request body exceeds {MAX_BODY_BYTES} bytes: a payload is at most {MAX_PAYLOAD_BYTES} bytes"
+            ),
+        }))
+    }
 }
 
 impl Uploads {
@@ -57,20 +76,26 @@ impl Uploads {
 
     /// The body of the result counts against the budget until it is dropped.
     pub async fn buffer_request(&self, parts: Parts, body: Body) -> Result<Request<Body>> {
+        let kind =
+            if parts.uri.path() == "/v1/transactions/batch" { BodyKind::Batch } else { BodyKind::Other };
         // A client that sent `Expect: 100-continue` has not started to send the body.
-        let max_length =
-            if parts.headers.contains_key(header::EXPECT) { MAX_BODY_BYTES } else { MAX_DISCARDED_BYTES };
-        ensure_length(body.size_hint().lower().try_into().unwrap_or(usize::MAX), max_length)?;
+        let max_length = if parts.headers.contains_key(header::EXPECT) {
+            kind.get_max_length()
+        } else {
+            MAX_DISCARDED_BYTES
+        };
+        kind.ensure_length(body.size_hint().lower().try_into().unwrap_or(usize::MAX), max_length)?;
         let timeout_ms = self.timeout_ms;
-        let bytes =
-            timeout(Duration::from_millis(timeout_ms), self.read_body(body)).await.map_err(|_| {
+        let bytes = timeout(Duration::from_millis(timeout_ms), self.read_body(body, kind)).await.map_err(
+            |_| {
                 ErrorCode::Timeout
                     .with_message(format!("the request body did not arrive within {timeout_ms} ms"))
-            })??;
+            },
+        )??;
         Ok(Request::from_parts(parts, bytes.into()))
     }
 
-    async fn read_body(&self, mut body: Body) -> Result<Bytes> {
+    async fn read_body(&self, mut body: Body, kind: BodyKind) -> Result<Bytes> {
         let (mut length, mut upload) = (0, Ok(self.store_buffer((Vec::new(), self.budget.reserve(0)?))));
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
@@ -78,9 +103,11 @@ impl Uploads {
             })?;
             let Some(data) = frame.data_ref() else { continue };
             length += data.len();
-            ensure_length(length, MAX_DISCARDED_BYTES)?;
-            upload =
-                ensure_length(length, MAX_BODY_BYTES).and(upload).and_then(|upload| upload.append_data(data));
+            kind.ensure_length(length, MAX_DISCARDED_BYTES)?;
+            upload = kind
+                .ensure_length(length, kind.get_max_length())
+                .and(upload)
+                .and_then(|upload| upload.append_data(data));
         }
         let (bytes, reservation) = upload?.take_buffer()?;
         Ok(attach_guard(bytes.into(), reservation))

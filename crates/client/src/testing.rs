@@ -25,7 +25,7 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tiercert_types::{Hash, Level, Transaction};
+use tiercert_types::{Hash, Level, Transaction, batch::decode_batch};
 use tokio::{sync::oneshot, time::sleep};
 
 pub use self::chain::{
@@ -196,6 +196,11 @@ async fn handle_request(
         }
         (_, ["transactions"]) if is_other_chain && !matches!(behavior, Behavior::IgnoringChainId) => {
             return refuse_request(400, "wrong_chain");
+        }
+        (_, ["transactions", "batch"]) => {
+            let transactions = decode_batch(&body).unwrap();
+            state.submissions.lock().extend_from_slice(&transactions);
+            Some(transactions.iter().map(|transaction| json!({ "id": transaction.compute_id() })).collect())
         }
         (_, ["transactions", id]) => find_proof(id.parse().unwrap()),
         (_, ["transactions"]) => {

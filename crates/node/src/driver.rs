@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use tiercert_api::Command;
+use tiercert_api::{Command, Submission};
 use tiercert_faults::FaultInjector;
 use tiercert_network::{EpochSettings, Event, Network, Priority};
 use tiercert_protocol::{Envelope, Input, Message, Output, Supervisor, SyncId, Validator};
@@ -33,7 +33,7 @@ use crate::{
 
 /// The most network events, and the most items of each channel, that are handled before the protocol advances.
 const MAX_BATCH_LENGTH: usize = 64;
-/// A batch of network events also ends after this time, so that costly messages cannot hold back a vote.
+/// A batch also ends after this time, so that costly messages and commands cannot hold back a vote.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 
 pub struct Driver<'a> {
@@ -58,9 +58,14 @@ fn poll_channel<T>(
     context: &mut task::Context,
     mut handle_item: impl FnMut(T),
 ) -> Option<()> {
+    let mut batch_end = None;
     for _ in 0..MAX_BATCH_LENGTH {
         let Poll::Ready(item) = channel.poll_recv(context) else { return Some(()) };
+        let batch_end = *batch_end.get_or_insert_with(|| Instant::now() + MAX_BATCH_DURATION);
         handle_item(item?);
+        if Instant::now() >= batch_end {
+            break;
+        }
     }
     context.waker().wake_by_ref();
     Some(())
@@ -248,11 +253,19 @@ impl Driver<'_> {
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit { id, transaction, gas_wanted, client, reply } => {
-                let validator = self.supervisor.get_validator_mut().ok_or(Refusal::Syncing);
-                let _ = reply.send(
-                    validator.and_then(|validator| validator.submit(id, transaction, gas_wanted, client)),
-                );
+            Command::Submit { submissions, client, reply, .. } => {
+                let mut validator = self.supervisor.get_validator_mut().ok_or(Refusal::Syncing);
+                let admissions = submissions.into_iter().map(|Submission { id, transaction, gas_wanted }| {
+                    let admission = validator.as_mut().map_err(|refusal| *refusal)?.submit(
+                        id,
+                        transaction,
+                        gas_wanted,
+                        client,
+                    );
+                    // A later transaction may depend on this one, as by its nonce.
+                    admission.inspect_err(|&refusal| validator = Err(refusal))
+                });
+                let _ = reply.send(admissions.collect());
             }
             Command::RelayNonce { nonce, reply } => {
                 let Some(validator) = self.supervisor.get_validator_mut() else { return };

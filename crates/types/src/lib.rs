@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod batch;
 mod bitmap;
 mod block;
 mod byte_array;

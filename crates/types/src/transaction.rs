@@ -67,6 +67,13 @@ impl Transaction {
         compute_transaction_id(&self.payload, self.expires_at_ms)
     }
 
+    /// As [`Transaction::compute_id`] for each, but with vector instructions where the processor has them.
+    pub fn compute_ids<'a>(transactions: impl Iterator<Item = &'a Self>) -> Vec<Hash> {
+        let entries =
+            Vec::from_iter(transactions.map(|entry| (&entry.payload, entry.expires_at_ms.to_be_bytes())));
+        Hash::compute_all(entries.iter().map(|(payload, expiry)| encode_id_message(payload, expiry)))
+    }
+
     /// The number of bytes that the transaction occupies in a block body.
     pub fn get_encoded_size(&self) -> usize {
         ENTRY_HEADER_BYTES + self.payload.len()

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, encodeGroupKey } from "../../src/index.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, encodeGroupKey, type Transaction } from "../../src/index.js";
 import { createTransaction, endpoints, genesis, SUBMIT_TIMEOUT_MS, validators } from "../support/cluster.js";
 import { assertAccepted, assertForgeriesRejected, deployContract } from "../support/contract.js";
 
@@ -18,6 +19,16 @@ test("a transaction is proved at each level, and a retry elsewhere finds the sam
     heights.add(proof.finality.header.height);
   }
   assert.equal(heights.size, 1);
+});
+
+test("the transactions of a batch become final", { timeout }, async () => {
+  const client = new Client(genesis, endpoints);
+  const transactions = Array.from({ length: 500 }, (_, index) => createTransaction(`batched ${index}`));
+  const { value } = await client.submitBatch([...transactions, { payload: "", expires_at_ms: 2 ** 50 }]);
+  assert.equal(value.pop()?.error?.code, "invalid_request");
+  assert.equal(value.filter(({ error }) => !error).length, 500);
+  const last = transactions[499] as Transaction;
+  while ((await client.getOutcome(last)).value.outcome !== "included") await sleep(100);
 });
 
 test("the contract accepts live proofs and rejects forgeries of them", { timeout }, async () => {

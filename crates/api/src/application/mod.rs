@@ -1,21 +1,20 @@
 //! Connects a node's application to its published blocks and to its clients.
 
 mod chain;
+mod checks;
 mod results;
 
 use std::{io, sync::Arc};
 
+use parking_lot::Mutex;
 use tiercert_application::{Application, Options, Progress};
-use tiercert_types::{ApplicationCounters, ApplicationState, ClientId, Hash, Refusal, Transaction};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::Instant,
-};
+use tiercert_types::{ApplicationCounters, ApplicationState};
+use tokio::sync::mpsc;
 
 use self::chain::ApplicationChain;
 pub(crate) use self::results::Results;
 use crate::{
-    command::{Command, CommandSender, wait_for_reply},
+    command::Command,
     error::{ErrorCode, Result},
     ledger::Ledger,
 };
@@ -25,6 +24,8 @@ pub struct ApplicationHost {
     pub(crate) application: Arc<Application>,
     pub(crate) results: Results,
     pub(crate) serves_queries: bool,
+    /// Keeps the checks of one request together, whichever HTTP thread it is on.
+    check_order: Mutex<()>,
 }
 
 impl ApplicationHost {
@@ -42,8 +43,12 @@ impl ApplicationHost {
             commands.downgrade(),
         ));
         let application = Arc::new(Application::start(options, chain.clone(), Progress::from(counters))?);
-        let host =
-            Arc::new(Self { results: Results::new(application.clone(), chain), application, serves_queries });
+        let host = Arc::new(Self {
+            results: Results::new(application.clone(), chain),
+            application,
+            serves_queries,
+            check_order: Mutex::default(),
+        });
         ledger.attach_application(&host.application);
         Ok(host)
     }
@@ -58,31 +63,5 @@ impl ApplicationHost {
             ApplicationState::Ready => Ok(()),
             _ => Err(ErrorCode::Syncing.with_message(format!("the node's application {state}"))),
         }
-    }
-
-    /// Passes `transaction` to the protocol thread if CheckTx accepts it. The order of the calls is kept.
-    pub(crate) async fn submit_transaction(
-        &self,
-        id: Hash,
-        transaction: Transaction,
-        client: ClientId,
-        commands: &CommandSender,
-        deadline: Instant,
-    ) -> Result<()> {
-        self.ensure_ready()?;
-        let ((check_sender, check), (reply, admission)) = (oneshot::channel(), oneshot::channel());
-        let commands = commands.0.clone();
-        self.application.check_transaction(id, transaction.clone(), move |outcome| {
-            let command =
-                outcome.map(|gas_wanted| Command::Submit { id, transaction, gas_wanted, client, reply });
-            let _ = check_sender.send(command.map(|command| commands.try_send(command).is_ok()));
-        });
-        let is_queued = wait_for_reply("the application", deadline, check).await??;
-        let admission = match is_queued {
-            true => wait_for_reply("the protocol thread", deadline, admission).await?,
-            false => Err(Refusal::Overloaded),
-        };
-        // Its rechecks would reserve the sender's nonce until it expires.
-        Ok(admission.inspect_err(|_| self.application.withdraw_transaction(id))?)
     }
 }

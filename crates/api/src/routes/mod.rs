@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI document that is generated from them.
 
 mod application;
+mod batch;
 mod chain;
 mod change;
 mod development;
@@ -44,6 +45,7 @@ struct OpenApiJson(Bytes);
 pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
     let mut router = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .routes(routes!(transactions::submit_transaction))
+        .routes(routes!(batch::submit_batch))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::get_block_transaction))
         .routes(routes!(chain::get_block))

@@ -10,10 +10,8 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiercert_types::{
-    ClientId, Hash, Height, Level, MAX_PAYLOAD_BYTES, Refusal, ResultProof, Transaction, TransactionProof,
-};
-use tokio::time::{Instant, sleep, timeout_at};
+use tiercert_types::{ClientId, Hash, Height, Level, ResultProof, Transaction, TransactionProof};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -22,14 +20,14 @@ use super::{
 };
 use crate::{
     budget::Reservation,
-    command::Command,
+    command::Submission,
     error::{ErrorCode, Result},
     ledger::Lookup,
     state::ApiState,
+    submission::{
+        JsonSubmission, MIN_WAIT_DURATION, Standing, check_chain_id, confirm_inclusion, submit_to_pool,
+    },
 };
-
-/// The time for a reply of the protocol thread or a storage read that a wait always gets, whatever its `timeout_ms`.
-const MIN_WAIT_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -57,31 +55,10 @@ pub(super) struct ProofQuery {
     timeout_ms: Option<u64>,
 }
 
-/// A transaction, and the chain that it is meant for.
-#[derive(Deserialize, ToSchema)]
-struct Submission {
-    #[serde(with = "const_hex")]
-    #[schema(value_type = String, pattern = "^(0x)?([0-9a-fA-F]{2})*$")]
-    payload: Vec<u8>,
-    expires_at_ms: u64,
-    /// A validator of another chain answers `wrong_chain`.
-    chain_id: Option<Hash>,
-}
-
-/// What is known of a transaction after its submission.
-enum Admission {
-    /// It is final, or in the pool before its expiry.
-    Accepted,
-    /// It is past its expiry on the local clock, but a block in progress may hold it.
-    Late,
-    /// It is older than the transaction index.
-    Evicted,
-}
-
 /// The id of a transaction. It promises nothing durable.
 #[derive(Serialize, ToSchema)]
-struct Accepted {
-    id: Hash,
+pub(super) struct Accepted {
+    pub id: Hash,
 }
 
 /// One request's wait for a transaction, within the limits on their number and duration.
@@ -159,58 +136,19 @@ impl<'a> Wait<'a> {
         self.apply_timeout(level, MIN_WAIT_DURATION, Box::pin(result)).await
     }
 
-    async fn submit_transaction(&self, transaction: Transaction, client: ClientId) -> Result<Admission> {
-        let (ledger, id, progress) = (&self.api.ledger, self.id, self.api.ledger.get_progress());
-        match ledger.find_transaction(&progress, &id, self.expires_at_ms)? {
-            Lookup::Found(_) => return Ok(Admission::Accepted),
-            Lookup::Evicted => return Ok(Admission::Evicted),
-            Lookup::Absent if progress.is_stalled_by_backlog => return Err(Refusal::Overloaded.into()),
-            Lookup::Absent => progress.ensure_includable(&id, self.expires_at_ms)?,
+    async fn submit_transaction(
+        &self,
+        transaction: Transaction,
+        client: ClientId,
+        body: Bytes,
+    ) -> Result<Standing> {
+        let (ledger, id) = (&self.api.ledger, self.id);
+        let standing = Standing::find(ledger, &ledger.get_progress(), &id, transaction.expires_at_ms)?;
+        if standing.needs_pool() {
+            let submissions = vec![Submission { id, transaction, gas_wanted: 0 }];
+            submit_to_pool(self.api, submissions, client, body, self.deadline).await?.remove(0)?;
         }
-        // The local clock may be ahead, so a transaction that has expired on it still goes to the pool.
-        let is_late = ledger.clock.check_expiry(transaction.expires_at_ms, progress.chain_time)?;
-        let (commands, deadline) = (&self.api.commands, self.deadline);
-        let call = async {
-            match &self.api.application {
-                // No Commit would end the check's hold on the sender's nonce.
-                Some(host) if ledger.is_execution_stalled() => {
-                    host.ensure_ready().and(Err(Refusal::Overloaded.into()))
-                }
-                Some(host) => host.submit_transaction(id, transaction, client, commands, deadline).await,
-                None => Ok(commands
-                    .call(deadline, |reply| Command::Submit { id, transaction, gas_wanted: 0, client, reply })
-                    .await??),
-            }
-        };
-        // Only a protocol thread that is blocked leaves this time to listen for publications.
-        let refusal = async {
-            sleep(MIN_WAIT_DURATION).await;
-            self.api.waits.wait_for_refusal().await
-        };
-        tokio::select! {
-            biased;
-            reply = call => reply?,
-            error = refusal => return Err(error),
-        }
-        Ok(if is_late { Admission::Late } else { Admission::Accepted })
-    }
-
-    /// Succeeds if the transaction is final, or in the pool before its expiry.
-    async fn wait_for_acceptance(mut self, admission: Admission) -> Result<()> {
-        let deadline = match admission {
-            Admission::Accepted => return Ok(()),
-            Admission::Late => self.deadline.min(Instant::now() + self.api.ledger.clock.expiry_grace_period),
-            Admission::Evicted => self.deadline,
-        };
-        self.reserve_slot()?;
-        let inclusion = self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms, deadline);
-        let result = timeout_at(deadline, inclusion).await.map_err(|_| {
-            ErrorCode::Timeout.with_message(format!(
-                "transaction {} is past its expires_at_ms, but a block may hold it; the outcome is unknown",
-                self.id
-            ))
-        })?;
-        result.map(drop)
+        Ok(standing)
     }
 }
 
@@ -220,28 +158,11 @@ async fn get_proof(api: &ApiState, height: Height, id: Hash, level: Level) -> Re
     Ok(Json(TransactionProof { id, index, path, finality: api.history.get_finality(height, level).await? }))
 }
 
-fn parse_submission(api: &ApiState, query: &SubmitQuery, body: &[u8]) -> Result<Transaction> {
-    let (Submission { payload, expires_at_ms, chain_id }, own_chain_id) =
-        (parse_json(body)?, api.ledger.genesis.chain_id);
-    if let Some(chain_id) = [chain_id, query.chain_id].into_iter().flatten().find(|id| *id != own_chain_id) {
-        let message = format!(
-            "the transaction is for chain_id {chain_id}, but the validator has chain_id {own_chain_id}"
-        );
-        return Err(ErrorCode::WrongChain.with_message(message));
-    }
-    if payload.len() > MAX_PAYLOAD_BYTES {
-        let message =
-            format!("the payload has {} bytes, and the limit is {MAX_PAYLOAD_BYTES}", payload.len());
-        return Err(ErrorCode::TooLarge.with_message(message));
-    }
-    Ok(Transaction { payload: payload.into(), expires_at_ms })
-}
-
 /// Submit a transaction.
 ///
 /// Resending the same payload with the same expiry is safe through any validator. No error proves that the
 /// transaction was left out.
-#[utoipa::path(post, path = "/v1/transactions", tag = "transactions", params(SubmitQuery), request_body = Submission,
+#[utoipa::path(post, path = "/v1/transactions", tag = "transactions", params(SubmitQuery), request_body = JsonSubmission,
     responses(
         (status = 200, description = "With `wait`: the proof", body = TransactionProof),
         (status = 202, description = "Without `wait`: accepted", body = Accepted)))]
@@ -259,25 +180,27 @@ pub(super) async fn submit_transaction(
             .wait
             .ok_or_else(|| ErrorCode::InvalidRequest.with_message("result=true requires wait=LEVEL"))?;
     }
-    let transaction = parse_submission(&api, &query, &body)?;
-    let id = transaction.compute_id();
-    let mut wait = Wait::new(&api, id, Some(transaction.expires_at_ms), query.timeout_ms);
+    let submission: JsonSubmission = parse_json(&body)?;
+    check_chain_id(&api.ledger, query.chain_id)?;
+    let transaction = submission.into_transaction(&api.ledger)?;
+    let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
+    let mut wait = Wait::new(&api, id, Some(expires_at_ms), query.timeout_ms);
     if query.wait.is_some() {
         // A request that is refused for too many waits must not add its transaction to the load.
         wait.reserve_slot()?;
     }
-    let submission = wait.submit_transaction(transaction, client);
-    let admission = match query.wait {
+    let submission = wait.submit_transaction(transaction, client, body);
+    let standing = match query.wait {
         Some(level) => wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?,
         None => submission.await?,
     };
-    // Until here, the body's part of `max_request_bytes` also accounts for the payload.
-    drop(body);
     Ok(match query.wait {
         Some(level) if needs_result => Json(wait.wait_for_result(level).await?).into_response(),
         Some(level) => Json(wait.wait_for_proof(level).await?).into_response(),
         None => {
-            wait.wait_for_acceptance(admission).await?;
+            if standing.needs_inclusion() {
+                confirm_inclusion(&api, id, expires_at_ms, standing, wait.deadline).await?;
+            }
             (StatusCode::ACCEPTED, Json(Accepted { id })).into_response()
         }
     })

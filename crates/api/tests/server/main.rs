@@ -1,5 +1,6 @@
 //! Tests of a real server on a free port, with real storage and real certificates.
 
+mod batches;
 mod browser;
 mod chain;
 mod client;

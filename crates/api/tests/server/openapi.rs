@@ -51,6 +51,9 @@ async fn every_documented_response_matches_a_real_one() {
             }
             let body = match path.as_str() {
                 "/v1/transactions" => json!(transactions[1]),
+                "/v1/transactions/batch" => {
+                    json!([transactions[1], {"payload": "", "expires_at_ms": u64::MAX}])
+                }
                 "/v1/replication/nonces" => json!({"nonce": id}),
                 "/v1/replication/chunks" => json!({"batch": "00".repeat(12)}),
                 _ => json!({"delay_ms": 1}),
@@ -86,7 +89,11 @@ async fn every_documented_response_matches_a_real_one() {
                 assert_eq!(validate_instance(&document, schema, &instance), [""; 0], "{path}{query}");
                 statuses.insert(reply.status.to_string());
             }
-            let oversized = build_request(&method.to_uppercase(), &path, vec![0; 200_000]);
+            let oversized = build_request(
+                &method.to_uppercase(),
+                &path,
+                vec![0; if path.ends_with("/batch") { 1_100_000 } else { 200_000 }],
+            );
             let schema = &operation["responses"]["default"]["content"]["application/json"]["schema"];
             assert_eq!(
                 validate_instance(&document, schema, &validator.send(oversized).await.parse(413)),
@@ -101,7 +108,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 22);
+    assert_eq!(operation_count, 23);
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
-use tiercert_api::{Command, Ledger, Limits, SteadyInstant, serve};
+use tiercert_api::{Command, Ledger, Limits, SteadyInstant, Submission, serve};
 use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
@@ -33,6 +33,8 @@ pub struct Protocol {
     pub relayed_nonces: Vec<Hash>,
     pub faults: Option<Faults>,
     pub refusal: Option<Refusal>,
+    /// The transactions of a command before this index do not get `refusal`.
+    pub first_refused_index: usize,
     /// Runs before the next command is handled.
     pub on_command: Option<Box<dyn FnOnce() + Send>>,
 }
@@ -41,11 +43,15 @@ impl Protocol {
     fn handle_command(&mut self, command: Command) {
         self.on_command.take().into_iter().for_each(|callback| callback());
         match command {
-            Command::Submit { id, transaction, client, reply, .. } => {
-                assert_eq!(id, transaction.compute_id());
-                self.submitted_ids.push(id);
-                self.clients.push(client);
-                let _ = reply.send(self.refusal.map_or(Ok(()), Err));
+            Command::Submit { submissions, client, reply, .. } => {
+                let admissions =
+                    submissions.into_iter().enumerate().map(|(index, Submission { id, transaction, .. })| {
+                        assert_eq!(id, transaction.compute_id());
+                        self.submitted_ids.push(id);
+                        self.clients.push(client);
+                        self.refusal.filter(|_| index >= self.first_refused_index).map_or(Ok(()), Err)
+                    });
+                let _ = reply.send(admissions.collect());
             }
             Command::SetFaults(faults) => self.faults = Some(faults),
             Command::RelayChunks { .. } => {}

@@ -6,7 +6,8 @@ use std::{
     net::TcpStream,
 };
 
-use tiercert_devnet::raise_descriptor_limit;
+use serde_json::Value;
+use tiercert_devnet::{PortRange, raise_descriptor_limit};
 
 use crate::support::{TestCluster, create_transaction, send_request, wait_for, wait_for_status};
 
@@ -89,4 +90,36 @@ fn load_above_the_block_capacity_is_refused_while_full_blocks_become_final() {
     wait_for("a proof after the overload", || {
         (send_request(&url, Some(&transaction)).0 == 200).then_some(())
     });
+}
+
+#[test]
+fn validator_and_follower_accept_a_prefix_of_a_batch_that_exceeds_the_window() {
+    let follower_port = PortRange::reserve(1, None).unwrap();
+    let cluster = TestCluster::start_with(4, |spec| {
+        spec.parameters.max_block_bytes = 128 << 10;
+        spec.add_local_followers([follower_port.get_port(0)]);
+    });
+    for api_url in [cluster.get_api_url(4), cluster.get_api_url(2)] {
+        let mut ordinal = 0;
+        let results = wait_for("a batch that is partly refused", || {
+            // A small transaction would still fit after the refusal of a large one.
+            let transactions = [50_000, 1].into_iter().cycle().take(18).map(|byte_count| {
+                ordinal += 1;
+                create_transaction(&format!("{api_url} {ordinal} {}", "x".repeat(byte_count)))
+            });
+            let (status, body) = send_request(
+                &format!("{api_url}/v1/transactions/batch"),
+                Some(&Value::from_iter(transactions)),
+            );
+            assert!(matches!(status, 200 | 429 | 503), "{body}");
+            body.as_array().cloned().filter(|results| results.iter().any(|result| result["id"].is_null()))
+        });
+        let (accepted, refused) =
+            results.split_at(results.iter().take_while(|result| result["id"].is_string()).count());
+        assert!(refused.iter().all(|result| result["error"]["code"] == "overloaded"), "{results:?}");
+        for result in accepted {
+            let url = format!("{api_url}/v1/transactions/{}?wait=true", result["id"].as_str().unwrap());
+            wait_for("a proof", || (send_request(&url, None).0 == 200).then_some(()));
+        }
+    }
 }

@@ -3,7 +3,10 @@
 use std::{error::Error as _, iter};
 
 use serde::Deserialize;
-use tiercert_types::{Hash, MAX_PAYLOAD_BYTES, ResultProof};
+use tiercert_types::{
+    Hash, MAX_PAYLOAD_BYTES, ResultProof,
+    batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH},
+};
 
 use crate::Height;
 
@@ -54,19 +57,28 @@ impl Failure {
     pub(super) fn parse_refusal(body: &[u8]) -> serde_json::Result<Self> {
         #[derive(Deserialize)]
         struct Body {
-            error: Detail,
+            error: ErrorDetail,
         }
-        #[derive(Deserialize)]
-        struct Detail {
-            code: String,
-            message: String,
-            earliest_height: Option<Height>,
+        Ok(serde_json::from_slice::<Body>(body)?.error.into())
+    }
+}
+
+/// The `error` of a response.
+#[derive(Deserialize)]
+pub(super) struct ErrorDetail {
+    code: String,
+    message: String,
+    earliest_height: Option<Height>,
+}
+
+impl From<ErrorDetail> for Failure {
+    fn from(error: ErrorDetail) -> Self {
+        match error.earliest_height.filter(|_| error.code == "pruned") {
+            Some(earliest_height) => Self::Pruned { earliest_height },
+            None => {
+                Self::Refused { code: sanitize_text(&error.code), message: sanitize_text(&error.message) }
+            }
         }
-        let Body { error } = serde_json::from_slice(body)?;
-        if let Some(earliest_height) = error.earliest_height.filter(|_| error.code == "pruned") {
-            return Ok(Self::Pruned { earliest_height });
-        }
-        Ok(Self::Refused { code: sanitize_text(&error.code), message: sanitize_text(&error.message) })
     }
 }
 
@@ -101,6 +113,10 @@ pub enum Error {
     NoEndpoint,
     #[error("the payload has {0} bytes, and the limit is {MAX_PAYLOAD_BYTES}")]
     PayloadTooLarge(usize),
+    #[error(
+        "a batch has at most {MAX_BATCH_LENGTH} transactions and {MAX_BATCH_BYTES} bytes: use split_batches"
+    )]
+    BatchTooLarge,
     /// The most recent failure of each endpoint.
     #[error("every endpoint failed{}", format_errors(.0))]
     Endpoints(Vec<EndpointError>),

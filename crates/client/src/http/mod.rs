@@ -1,6 +1,7 @@
 //! The asynchronous client of the HTTP API. It needs a tokio runtime.
 
 mod application;
+mod batch;
 mod block;
 mod change;
 mod client;
@@ -22,6 +23,7 @@ mod submit;
 mod timing;
 mod transport;
 
+pub use batch::{BatchResults, split_batches};
 pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
 pub use client::Client;
 pub use endpoints::{Endpoints, Served};

@@ -4,7 +4,6 @@ use std::{net::IpAddr, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
-use serde::de::IgnoredAny;
 use tiercert_types::{
     Hash, Transaction,
     replication::{NonceReceipt, NonceRequest, StreamRequest},
@@ -12,6 +11,7 @@ use tiercert_types::{
 
 use super::{
     Endpoints, Failure,
+    batch::{BatchResults, format_batch_path, post_batch},
     transport::{fetch_json, send_request},
 };
 
@@ -46,20 +46,20 @@ impl Endpoints {
             .map_err(|failure| self.create_error(endpoint_index, failure).failure)
     }
 
-    /// Submits the transaction of the client at `client_address`, without waiting for finality.
-    pub async fn forward_transaction(
+    /// Submits one batch of the client at `client_address`, and returns the endpoint's answer for each transaction.
+    pub async fn forward_batch(
         &self,
         endpoint_index: usize,
         chain_id: &Hash,
-        transaction: &Transaction,
+        transactions: &[Transaction],
         client_address: IpAddr,
         timeout: Duration,
-    ) -> Result<(), Failure> {
-        let request = self.list[endpoint_index].post(&format!("/v1/transactions?chain_id={chain_id}"));
-        let request = request.header("x-forwarded-for", client_address.to_string()).json(transaction);
-        fetch_json(request, timeout)
-            .await
-            .map(|IgnoredAny| ())
-            .map_err(|failure| self.create_error(endpoint_index, failure).failure)
+    ) -> Result<BatchResults, Failure> {
+        let endpoint = &self.list[endpoint_index];
+        let request =
+            endpoint.post(&format_batch_path(chain_id)).header("x-forwarded-for", client_address.to_string());
+        let redact_failure = |failure| endpoint.path_filter.redact_failure(failure);
+        let answers = post_batch(request, transactions, timeout).await.map_err(redact_failure)?;
+        Ok(answers.into_iter().map(|answer| answer.map_err(redact_failure)).collect())
     }
 }

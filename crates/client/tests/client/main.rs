@@ -1,5 +1,6 @@
 //! The client against endpoints that fail and lie.
 
+mod batches;
 mod cache;
 mod contract_fixture;
 mod downloads;

@@ -2,41 +2,65 @@
 
 use std::time::Duration;
 
-use tiercert_client::Endpoints;
-use tiercert_types::{ClientId, Hash, Refusal, Transaction};
+use tiercert_api::{Admissions, Submission};
+use tiercert_client::{Endpoints, Failure};
+use tiercert_types::{ClientId, Hash, Refusal};
 
-/// The most submissions in progress. Each holds one connection to an upstream.
+/// The most requests in progress. Each holds one connection to an upstream.
 pub const MAX_FORWARD_COUNT: usize = 1024;
 /// The API gives the protocol thread 2 s for a reply, so a working upstream answers within this time.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
 /// These attempts end within the default timeout of a submission.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
-pub struct Submission {
+/// The transactions of one request.
+pub struct Forward {
     pub chain_id: Hash,
-    pub transaction: Transaction,
+    pub submissions: Vec<Submission>,
     pub client: ClientId,
 }
 
-/// Tries `first_upstream`, and after a failure the next ones. An overloaded one is not bypassed, so that a client's
-/// transactions stay in order. No other refusal is passed on, since the upstream may lie.
-pub async fn forward_submission(
-    upstreams: &Endpoints,
-    first_upstream: usize,
-    Submission { chain_id, transaction, client }: &Submission,
-) -> Result<(), Refusal> {
-    let upstream_count = upstreams.get_count();
-    for upstream in
-        (0..upstream_count.min(MAX_ATTEMPT_COUNT)).map(|offset| (first_upstream + offset) % upstream_count)
-    {
-        match upstreams
-            .forward_transaction(upstream, chain_id, transaction, (*client).into(), FORWARD_TIMEOUT)
-            .await
-        {
-            Ok(()) => return Ok(()),
-            Err(failure) if failure.get_code() == Some("overloaded") => return Err(Refusal::Overloaded),
-            Err(failure) => tracing::debug!(upstream, %failure, "an upstream did not accept a submission"),
+impl Forward {
+    /// Tries `first_upstream`, and the next ones with the transactions that have failed. An overloaded one is not
+    /// bypassed, so that a client's transactions stay in order. No other refusal is passed on, since the upstream may lie.
+    pub async fn send_to_upstreams(self, upstreams: &Endpoints, first_upstream: usize) -> Admissions {
+        let Self { chain_id, submissions, client } = self;
+        let (upstream_count, mut admissions) =
+            (upstreams.get_count(), vec![Err(Refusal::NoUpstream); submissions.len()]);
+        for offset in 0..upstream_count.min(MAX_ATTEMPT_COUNT) {
+            let open = admissions
+                .iter_mut()
+                .zip(&submissions)
+                .filter(|(result, _)| **result == Err(Refusal::NoUpstream));
+            let (results, transactions): (Vec<_>, Vec<_>) =
+                open.map(|(result, submission)| (result, submission.transaction.clone())).unzip();
+            if transactions.is_empty() {
+                break;
+            }
+            let upstream = (first_upstream + offset) % upstream_count;
+            let convert_failure = |failure: Failure| {
+                tracing::debug!(upstream, %failure, "an upstream did not accept a submission");
+                if failure.get_code() == Some("overloaded") {
+                    Refusal::Overloaded
+                } else {
+                    Refusal::NoUpstream
+                }
+            };
+            match upstreams
+                .forward_batch(upstream, &chain_id, &transactions, client.into(), FORWARD_TIMEOUT)
+                .await
+            {
+                Ok(answers) => {
+                    for (result, answer) in results.into_iter().zip(answers) {
+                        *result = answer.map(drop).map_err(convert_failure);
+                    }
+                }
+                Err(failure) => {
+                    let refusal = convert_failure(failure);
+                    results.into_iter().for_each(|result| *result = Err(refusal));
+                }
+            }
         }
+        admissions
     }
-    Err(Refusal::NoUpstream)
 }

@@ -24,7 +24,7 @@ use tokio::{runtime::Builder, sync::mpsc, time::sleep_until};
 
 use self::{
     chunks::{ChunkSender, post_batch},
-    forwarding::{MAX_FORWARD_COUNT, Submission, forward_submission},
+    forwarding::{Forward, MAX_FORWARD_COUNT},
     repair::Repairer,
 };
 use crate::{
@@ -200,14 +200,15 @@ impl Driver<'_> {
     fn handle_command(&mut self, command: Command) {
         let Self { node, follower, upstreams, forwards, .. } = self;
         match command {
-            Command::Submit { reply, .. } if forwards.len() >= MAX_FORWARD_COUNT => {
-                let _ = reply.send(Err(Refusal::Overloaded));
+            Command::Submit { submissions, reply, .. } if forwards.len() >= MAX_FORWARD_COUNT => {
+                let _ = reply.send(vec![Err(Refusal::Overloaded); submissions.len()]);
             }
-            Command::Submit { transaction, client, reply, .. } => {
-                let submission = Submission { chain_id: node.genesis.chain_id, transaction, client };
+            Command::Submit { submissions, client, request_body, reply } => {
+                let forward = Forward { chain_id: node.genesis.chain_id, submissions, client };
                 let (upstreams, upstream) = (*upstreams, follower.get_statistics().current_upstream);
                 forwards.push(Box::pin(async move {
-                    let _ = reply.send(forward_submission(upstreams, upstream, &submission).await);
+                    let _ = reply.send(forward.send_to_upstreams(upstreams, upstream).await);
+                    drop(request_body);
                 }));
             }
             // The joiner repeats what is dropped.

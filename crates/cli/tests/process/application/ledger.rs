@@ -9,7 +9,7 @@ use std::{
 
 use ed25519_dalek::SigningKey;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tiercert_devnet::PortRange;
 use tiercert_ledger::{ACCOUNT_PATH, AccountKey, AccountProof, GenesisAccount, GenesisState, Transfer};
 use tiercert_types::{
@@ -236,4 +236,25 @@ fn demo_of_the_readme_proves_a_transfer_and_has_an_overdraft_refused() {
     let mut demo = workspace.spawn_command(command);
     demo.assert_exit(0, "code 4");
     assert!(demo.read_stdout().contains("code 0"), "{}", demo.read_stdout());
+}
+
+#[test]
+fn a_batch_passes_the_checks_in_the_order_of_its_nonces() {
+    let ledger = ApplicationCluster::start_ledger();
+    for (index, first_nonce) in [(1, 0), (FOLLOWER, 200)] {
+        let mut transfers =
+            Vec::from_iter((first_nonce..first_nonce + 200).map(|nonce| ledger.sign_transfer(1, nonce)));
+        transfers.insert(100, ledger.sign_transfer(5000, first_nonce + 100));
+        let (status, mut body) =
+            ledger.send_with_retries(index, "/v1/transactions/batch", Some(&json!(transfers)));
+        assert_eq!(status, 200, "{body}");
+        let (overdraft, _) = (body.as_array_mut().unwrap().remove(100), transfers.remove(100));
+        assert_eq!(overdraft["error"]["check"]["code"], 4, "{overdraft}");
+        assert_eq!(
+            body,
+            transfers.iter().map(|transfer| json!({"id": transfer.compute_id()})).collect::<Value>()
+        );
+        assert_eq!(ledger.execute_transaction(index, &transfers[199], Level::Full).result.code, 0);
+        ledger.assert_balances([800 - first_nonce, 200 + first_nonce]);
+    }
 }

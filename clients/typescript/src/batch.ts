@@ -1,0 +1,68 @@
+// Submission of many transactions in one request.
+
+import { concatBytes } from "@noble/hashes/utils.js";
+import { check, computeTransactionId, encodeInteger, normalizeHash } from "./encoding.js";
+import type { Served } from "./endpoints.js";
+import type { ApiError } from "./http.js";
+import type { Reader } from "./reader.js";
+import { decodePayload } from "./submit.js";
+import type { Transaction } from "./types.js";
+
+const MAX_BATCH_LENGTH = 4096;
+const MAX_BATCH_BYTES = 1 << 20;
+const MAX_BATCH_RESPONSE_BYTES = 2 << 20;
+/** `expires_at_ms:u64 | payload_length:u32` precedes each payload. */
+const ENTRY_HEADER_BYTES = 12;
+
+/** `error` is the endpoint's unverified refusal. Without it, the transaction is accepted or final. */
+export interface BatchResult {
+  id: string;
+  error?: ApiError;
+}
+
+/** Cuts `transactions` into the longest runs that `submitBatch` takes. */
+export function splitBatches(transactions: Transaction[]): Transaction[][] {
+  const batches: Transaction[][] = [];
+  let [batch, batchBytes] = [[] as Transaction[], Infinity];
+  for (const transaction of transactions) {
+    const byteCount = ENTRY_HEADER_BYTES + decodePayload(transaction).length;
+    if (batch.length === MAX_BATCH_LENGTH || batchBytes + byteCount > MAX_BATCH_BYTES) {
+      [batch, batchBytes] = [[], 0];
+      batches.push(batch);
+    }
+    batch.push(transaction);
+    batchBytes += byteCount;
+  }
+  return batches;
+}
+
+function encodeEntry(transaction: Transaction): Uint8Array {
+  const payload = decodePayload(transaction);
+  const expiry = encodeInteger("expires_at_ms", transaction.expires_at_ms, 8);
+  return concatBytes(expiry, encodeInteger("payload_length", payload.length, 4), payload);
+}
+
+export async function submitBatch(
+  reader: Reader,
+  transactions: Transaction[],
+): Promise<Served<BatchResult[]>> {
+  const body = transactions.length <= MAX_BATCH_LENGTH && concatBytes(...transactions.map(encodeEntry));
+  if (!body || body.length > MAX_BATCH_BYTES) {
+    throw new RangeError(
+      `too_large: a batch has at most ${MAX_BATCH_LENGTH} transactions and ${MAX_BATCH_BYTES} bytes: use splitBatches`,
+    );
+  }
+  const ids = transactions.map(computeTransactionId);
+  const path = `/v1/transactions/batch?chain_id=${normalizeHash("chain_id", reader.genesis.chain_id)}`;
+  return reader.endpoints.requestAny(async (endpoint, signal) => {
+    const options = { body, maxBytes: MAX_BATCH_RESPONSE_BYTES, signal };
+    const answers = await endpoint.fetchJson<{ id: string; error?: unknown }[]>(path, options);
+    check(Array.isArray(answers) && answers.length === ids.length, `expected ${ids.length} results`);
+    return ids.map((id, index) => {
+      const answer = answers[index];
+      if (answer?.error) return { id, error: endpoint.convertError(answer.error) };
+      check(normalizeHash("id", answer?.id as string) === id, `expected id ${id} at index ${index}`);
+      return { id };
+    });
+  });
+}

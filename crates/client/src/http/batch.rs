@@ -1,0 +1,97 @@
+//! Submission of many transactions in one request.
+
+use std::{sync::atomic::AtomicUsize, time::Duration};
+
+use reqwest::{RequestBuilder, header::CONTENT_TYPE};
+use serde::Deserialize;
+use tiercert_types::{
+    Block, Hash, MAX_PAYLOAD_BYTES, Transaction,
+    batch::{BINARY_CONTENT_TYPE, MAX_BATCH_BYTES, MAX_BATCH_LENGTH, MAX_BATCH_RESPONSE_BYTES},
+};
+
+use super::{
+    Client, Error, Failure, Served,
+    error::ErrorDetail,
+    transport::{MAX_RESPONSE_BYTES, fetch_large_json},
+};
+
+/// For each transaction of a batch, its id if it is accepted or final, or else the endpoint's unverified refusal.
+pub type BatchResults = Vec<Result<Hash, Failure>>;
+
+#[derive(Deserialize)]
+struct Answer {
+    id: Option<Hash>,
+    error: Option<Box<ErrorDetail>>,
+}
+
+/// Cuts `transactions` into the longest runs that [`Client::submit_batch`] takes.
+pub fn split_batches(mut transactions: &[Transaction]) -> impl Iterator<Item = &[Transaction]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = 0;
+        let fitting = transactions.iter().take(MAX_BATCH_LENGTH).take_while(|transaction| {
+            byte_count += transaction.get_encoded_size();
+            byte_count <= MAX_BATCH_BYTES
+        });
+        let length = fitting.count().max(1);
+        transactions.split_off(..length)
+    })
+}
+
+pub(super) fn format_batch_path(chain_id: &Hash) -> String {
+    format!("/v1/transactions/batch?chain_id={chain_id}")
+}
+
+/// The ids of the result are not checked.
+pub(super) async fn post_batch(
+    request: RequestBuilder,
+    transactions: &[Transaction],
+    timeout: Duration,
+) -> Result<BatchResults, Failure> {
+    let request =
+        request.header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(Block::encode_transactions(transactions));
+    let max_bytes = MAX_BATCH_RESPONSE_BYTES.min(transactions.len().max(1) * MAX_RESPONSE_BYTES);
+    let answers: Vec<Answer> = fetch_large_json(request, timeout, max_bytes, &AtomicUsize::new(0)).await?;
+    if answers.len() != transactions.len() {
+        let (expected, actual) = (transactions.len(), answers.len());
+        return Err(Failure::Invalid(format!("expected {expected} results, received {actual}")));
+    }
+    let convert_answer = |answer| match answer {
+        Answer { error: Some(error), .. } => Ok(Err((*error).into())),
+        Answer { id: Some(id), .. } => Ok(Ok(id)),
+        _ => Err(Failure::from_invalid("a result has neither id nor error")),
+    };
+    answers.into_iter().map(convert_answer).collect()
+}
+
+impl Client {
+    /// Submits up to 4,096 transactions of up to 1 MiB together, as [`split_batches`] yields them. An acceptance
+    /// promises nothing durable. It fails over unless an endpoint answers for each transaction.
+    ///
+    /// After an `overloaded` result no later transaction has entered the pool, so resending from there keeps the order.
+    pub async fn submit_batch(&self, transactions: &[Transaction]) -> Result<Served<BatchResults>, Error> {
+        let mut sizes = transactions.iter().map(|transaction| transaction.payload.len());
+        if let Some(byte_count) = sizes.find(|&byte_count| byte_count > MAX_PAYLOAD_BYTES) {
+            return Err(Error::PayloadTooLarge(byte_count));
+        }
+        if split_batches(transactions).nth(1).is_some() {
+            return Err(Error::BatchTooLarge);
+        }
+        let (ids, path) = (
+            &Transaction::compute_ids(transactions.iter()),
+            &format_batch_path(&self.get_genesis().chain_id),
+        );
+        let submit = |index: usize| async move {
+            let endpoint = &self.endpoints.list[index];
+            let results =
+                post_batch(endpoint.post(path), transactions, self.endpoints.get_request_timeout()).await?;
+            let checked = results.into_iter().zip(ids).map(|(result, expected)| match result {
+                Ok(id) if id != *expected => {
+                    Err(Failure::Invalid(format!("expected id {expected}, received {id}")))
+                }
+                result => Ok(result.map_err(|failure| endpoint.path_filter.redact_failure(failure))),
+            });
+            checked.collect()
+        };
+        self.endpoints.request_any(submit).await
+    }
+}
