@@ -8,7 +8,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, atomic::{AtomicUsize, Ordering::SeqCst}},
     time::{Duration, Instant},
 };
 
@@ -122,14 +122,20 @@ impl Chain {
 
 /// Counts as an open stream or wait until it is dropped.
 pub(crate) struct ListenerGuard {
-    _reference: Arc<()>,
+    listener_count: Arc<AtomicUsize>,
+}
+
+impl Drop for ListenerGuard {
+    fn drop(&mut self) {
+        self.listener_count.fetch_sub(1, SeqCst);
+    }
 }
 
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) reader: Reader,
-    /// For each level. Each [`ListenerGuard`] holds one more reference.
-    listeners: [Arc<()>; 3],
+    /// For each level, the number of [`ListenerGuard`]s.
+    listener_counts: [Arc<AtomicUsize>; 3],
     /// For each level, signalled when its height or the state changes, or `ready_until` needs a new timer.
     published: [Notify; 3],
     pub(crate) clock: Clock,
@@ -160,7 +166,7 @@ impl Ledger {
         Arc::new(Self {
             genesis,
             reader,
-            listeners: Default::default(),
+            listener_counts: Default::default(),
             published: Default::default(),
             latencies: Latencies::new(&clock),
             clock,
@@ -379,7 +385,7 @@ impl Ledger {
     }
 
     fn has_listeners(&self, level: Level) -> bool {
-        Arc::strong_count(&self.listeners[level as usize]) > 1
+        self.listener_counts[level as usize].load(SeqCst) > 0
     }
 
     fn notify_listeners(&self, level: Level) {
@@ -394,15 +400,12 @@ impl Ledger {
 
     /// A listener must be added before it reads the progress, whose lock then orders it before any publication.
     pub(crate) fn add_listener(&self, level: Level) -> ListenerGuard {
-        let (is_first, guard) = (
-            !self.has_listeners(level),
-            ListenerGuard { _reference: self.listeners[level as usize].clone() },
-        );
-        if is_first {
+        let listener_count = self.listener_counts[level as usize].clone();
+        if listener_count.fetch_add(1, SeqCst) == 0 {
             // Starts the timer of `wait_for_change`.
             self.notify_listeners(level);
         }
-        guard
+        ListenerGuard { listener_count }
     }
 
     /// While there are listeners, returns when the height of `level` or the state may have changed. That includes

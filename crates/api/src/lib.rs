@@ -1,12 +1,13 @@
 //! The HTTP API of a validator, as `docs/http-api.md` describes it.
 //!
 //! The protocol thread publishes finality to a [`Ledger`] and receives [`Command`]s. [`serve`] runs on
-//! another thread and does all work whose cost depends on clients, so no client can delay a vote.
+//! other threads and does all work whose cost depends on clients, so no client can delay a vote.
 
 #![forbid(unsafe_code)]
 
 mod application;
 mod block_layout;
+mod block_range;
 mod browser;
 mod budget;
 mod clock;
@@ -38,6 +39,7 @@ mod state;
 mod steady_clock;
 mod stream;
 mod submission;
+mod threads;
 mod uploads;
 mod waits;
 

@@ -12,7 +12,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 use crate::{
     command::{Command, CommandSender},
-    error::{ErrorCode, Result},
+    error::{ApiError, ErrorCode, Result},
 };
 
 /// A batch collects nonces for this long after its first one.
@@ -48,7 +48,7 @@ impl NonceBatcher {
         let mut open_batch = self.0.lock();
         let batch = open_batch.get_or_insert_with(|| {
             let task = tokio::spawn(self.clone().relay_batch(commands.clone()));
-            let result = task.map(|result| result.expect("only the end of the runtime cancels a batch"));
+            let result = task.map(|result| result.unwrap_or_else(|_| Err(ApiError::from_shutdown())));
             Batch { nonces: Vec::new(), result: result.boxed().shared() }
         });
         if batch.nonces.len() == MAX_BATCH_LENGTH {

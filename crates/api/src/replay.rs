@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tiercert_types::{Height, Level};
 
 use crate::{
-    error::Result,
+    error::{ApiError, Result},
     history::read_finality,
     jobs::JobQueue,
     json::{encode_event, join_events},
@@ -125,7 +125,7 @@ impl Replays {
         }
         let start_read = || {
             let task = tokio::spawn(self.clone().read_batch(cache.clone(), key));
-            task.map(|result| result.expect("only the end of the runtime cancels a read")).boxed().shared()
+            task.map(|result| result.unwrap_or_else(|_| Err(ApiError::from_shutdown()))).boxed().shared()
         };
         batches.loading.entry(key).or_insert_with(start_read).clone().boxed()
     }

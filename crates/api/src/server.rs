@@ -18,6 +18,7 @@ use tiercert_types::ClientId;
 use tiercert_types::{Level, Limits};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::mpsc,
     task::{self, AbortHandle, JoinSet},
     time::{Instant, sleep, sleep_until},
@@ -32,6 +33,7 @@ use crate::{
     ledger::Ledger,
     routes::{LocalClient, build_router},
     state::ApiState,
+    threads::ConnectionThreads,
 };
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -95,12 +97,13 @@ struct Server {
     tasks: JoinSet<()>,
     /// The connections that have not been told to close.
     connections: HashMap<task::Id, (Arc<Connection>, AbortHandle)>,
+    threads: ConnectionThreads,
 }
 
 impl Server {
     fn new(api: Arc<ApiState>, trusted_proxies: Arc<[IpAddr]>) -> Self {
-        let router = build_router(api.clone());
-        Self { api, router, trusted_proxies, tasks: JoinSet::new(), connections: HashMap::new() }
+        let (router, threads) = (build_router(api.clone()), ConnectionThreads::new(api.limits.max_threads));
+        Self { api, router, trusted_proxies, tasks: JoinSet::new(), connections: HashMap::new(), threads }
     }
 
     /// Never returns. Sets no timer while there is no connection.
@@ -161,7 +164,10 @@ impl Server {
         let trusted_proxies = self.trusted_proxies.clone();
         let is_proxy = local_client.is_some()
             || addresses.is_some_and(|(peer, _)| is_trusted(peer.ip(), &trusted_proxies));
-        let handle = self.tasks.spawn(async move {
+        let placement = self.threads.place_connection();
+        let (runtime, socket) = (Handle::clone(&placement), socket.into_std());
+        let task = async move {
+            let (_placement, Ok(socket)) = (placement, socket.and_then(TcpStream::from_std)) else { return };
             let mut socket = shared.meter_socket(socket);
             let service = |mut request: Request<Body>| {
                 if let Some(local_client) = local_client {
@@ -194,7 +200,8 @@ impl Server {
             if let Err(error) = result {
                 tracing::trace!(%error, "an API connection failed");
             }
-        });
+        };
+        let handle = self.tasks.spawn_on(task, &runtime);
         self.connections.insert(handle.id(), (connection, handle));
     }
 

@@ -4,7 +4,7 @@
 //! [`crate::ledger::ListenerGuard`] for its level, without which publications are not relayed. Each block costs one
 //! pass over its ids and one over the waiters, and wakes only the waiters whose outcome it decides.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::{HashMap, hash_map::Entry}, sync::Arc};
 
 use parking_lot::Mutex;
 use tiercert_types::{Hash, Height, Level, NotReadyReason};
@@ -30,6 +30,7 @@ fn is_drained(progress: &Progress) -> bool {
 struct Waiter {
     expires_at_ms: Option<u64>,
     decided: Arc<Notify>,
+    registration_count: usize,
     /// The index of the id in its block, once a scan has found it.
     index: Option<usize>,
 }
@@ -65,7 +66,7 @@ impl IdFilter {
 
 pub(crate) struct Waits {
     ledger: Arc<Ledger>,
-    search: Search,
+    pub search: Search,
     /// For each level, marked whenever its height or the state changes.
     stream_signals: [watch::Sender<()>; 3],
     wait_signals: [watch::Sender<()>; 3],
@@ -81,9 +82,11 @@ struct Registration<'a> {
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        let mut table = self.table.lock();
-        if Arc::strong_count(&self.decided) == 2 {
-            table.waiters.remove(&self.id);
+        if let Entry::Occupied(mut entry) = self.table.lock().waiters.entry(self.id) {
+            entry.get_mut().registration_count -= 1;
+            if entry.get().registration_count == 0 {
+                entry.remove();
+            }
         }
     }
 }
@@ -156,6 +159,7 @@ impl Waits {
             table.scanned_height = self.ledger.get_progress().get_height(Level::Preliminary);
         }
         let waiter = table.waiters.entry(id).or_default();
+        waiter.registration_count += 1;
         waiter.expires_at_ms = waiter.expires_at_ms.or(expires_at_ms);
         Registration { table: &self.table, id, decided: waiter.decided.clone() }
     }

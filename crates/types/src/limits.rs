@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 pub struct Limits {
     /// Open client connections. The server lowers it as needed to leave file descriptors for peers.
     pub max_connections: usize,
+    /// Threads that serve connections. The server lowers it to half of the cores, and uses at least one.
+    pub max_threads: usize,
     /// Open finality streams.
     pub max_streams: usize,
     /// Requests that wait for a transaction.
@@ -30,6 +32,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connections: 16_384,
+            max_threads: 4,
             max_streams: 12_000,
             max_waits: 8192,
             max_request_bytes: 8 << 20,
