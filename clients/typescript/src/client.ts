@@ -2,6 +2,7 @@
 
 import { ApplicationReader } from "./application.js";
 import { type BatchResult, submitBatch } from "./batch.js";
+import { type BlockRange, readBlockRange } from "./block-range.js";
 import {
   computeBlockHash,
   computeTransactionId,
@@ -193,6 +194,14 @@ export class Client {
     );
     endpoints.recordDownload(endpoint, value.startMs);
     return { value: value.transactions, endpoint };
+  }
+
+  /**
+   * Returns up to `limit` blocks from `fromHeight` on that have reached `level`, with one check of a certificate. An
+   * endpoint sends at least one block, and at most 1,000 or 8 MiB of JSON, so a short range does not mark the chain's end.
+   */
+  getBlocks(fromHeight: number, limit = 100, level: Level = "full"): Promise<Served<BlockRange>> {
+    return readBlockRange(this.#reader, fromHeight, limit, level);
   }
 
   /**

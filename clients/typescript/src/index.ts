@@ -1,4 +1,5 @@
 export { type BatchResult, splitBatches } from "./batch.js";
+export type { BlockRange } from "./block-range.js";
 export { Client, type ClientOptions } from "./client.js";
 export { computeBlockHash, computeTransactionId, VerificationError } from "./encoding.js";
 export { PrunedError, type Served } from "./endpoints.js";

@@ -5,7 +5,7 @@
 
 import { Attempt, sleep } from "./attempt.js";
 import { buildAuditPath, computeBlockHash } from "./encoding.js";
-import { combineErrors, findEarliestHeight, RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import { combineErrors, findEarliestHeight, isPruned, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import { ApiError, type Endpoint, getErrorCode, Progress } from "./http.js";
 import { orderCandidates } from "./liveness.js";
 import {
@@ -71,10 +71,10 @@ export class OutcomeSearch {
 
   async getOutcome(): Promise<Served<Outcome>> {
     const { reader, id, level, signal } = this;
-    // The lookup only saves the search, so the first refusal ends it.
+    // The lookup only saves the search, so the first refusal ends it, unless another endpoint may be an archive.
     const fetchProof = (endpoint: Endpoint, signal: AbortSignal) =>
-      reader.fetchProof(endpoint, id, level, signal).catch((error) => {
-        if (!(error instanceof ApiError)) throw error;
+      reader.fetchProof(endpoint, id, level, signal, this.expiresAtMs).catch((error) => {
+        if (!(error instanceof ApiError) || isPruned(error)) throw error;
       });
     const lookup = await reader.endpoints
       .requestAny(fetchProof, { timeoutMs: reader.timing.requestTimeoutMs, signal })

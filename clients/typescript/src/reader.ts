@@ -48,10 +48,10 @@ const TRANSACTION_PATTERN = new RegExp(
 );
 
 /** Other JSON of a block's size can exhaust the heap, or block `JSON.parse` for minutes. */
-function parseBlock(text: string): UnverifiedBlock {
+export function parseBlocks<T>(text: string, maxOtherBytes = MAX_RESPONSE_BYTES): T {
   check(
-    text.replace(TRANSACTION_PATTERN, "").length <= MAX_RESPONSE_BYTES,
-    `a block has over ${MAX_RESPONSE_BYTES} bytes that are not transactions`,
+    text.replace(TRANSACTION_PATTERN, "").length <= maxOtherBytes,
+    `a block has over ${maxOtherBytes} bytes that are not transactions`,
   );
   return JSON.parse(text);
 }
@@ -65,7 +65,7 @@ async function downloadBlock(
   // Node.js frees a connection one turn of the event loop later. Consecutive downloads would otherwise alternate between
   // two, each of which idles long enough to restart TCP slow start.
   if (typeof setImmediate === "function") await new Promise((resolve) => setImmediate(resolve));
-  return parseBlock(text);
+  return parseBlocks(text);
 }
 
 /** Checks the body, which takes seconds in a large block. So the caller authenticates the header first. */
@@ -169,8 +169,9 @@ export class Reader {
     return finality;
   }
 
-  async fetchProof(endpoint: Endpoint, id: string, level: Level, signal?: AbortSignal) {
-    const path = `/v1/transactions/${id}?level=${level}`;
+  async fetchProof(endpoint: Endpoint, id: string, level: Level, signal?: AbortSignal, expiresAtMs?: number) {
+    const expiry = expiresAtMs === undefined ? "" : `&expires_at_ms=${expiresAtMs}`;
+    const path = `/v1/transactions/${id}?level=${level}${expiry}`;
     return this.checkProof(endpoint, await endpoint.fetchJson(path, { signal }), id, level, signal);
   }
 

@@ -4,7 +4,10 @@
 //! [`crate::ledger::ListenerGuard`] for its level, without which publications are not relayed. Each block costs one
 //! pass over its ids and one over the waiters, and wakes only the waiters whose outcome it decides.
 
-use std::{collections::{HashMap, hash_map::Entry}, sync::Arc};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tiercert_types::{Hash, Height, Level, NotReadyReason};

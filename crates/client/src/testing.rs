@@ -50,6 +50,8 @@ pub enum Behavior {
     NoQuorum,
     /// Answers 404 to every lookup by transaction id.
     HidingProofs,
+    /// Likewise, unless the lookup names the expiry.
+    ForgettingIds,
     /// Like `HidingProofs`, and answers `expired` to every submission.
     ClaimingExpiry,
     /// Refuses the query parameter `chain_id` and ignores that field of a body, as the first release does.
@@ -149,6 +151,10 @@ async fn handle_request(
         let proof = chain.find_proof(&id, level).filter(|proof| proof.finality.header.height <= tip_height);
         proof.map(|proof| json!(proof))
     };
+    let encode_block = |height: Height| {
+        let block = &chain.blocks[height as usize - 1].0.block;
+        json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
+    };
     if let Behavior::Delayed(delay) = behavior {
         sleep(delay).await;
     }
@@ -165,7 +171,8 @@ async fn handle_request(
     let is_other_chain = serde_json::from_slice::<Value>(&body)
         .is_ok_and(|body| body.get("chain_id").is_some_and(|id| *id != json!(chain.keys.genesis.chain_id)));
     let segments: Vec<&str> = uri.path().split('/').skip(2).collect();
-    if let (&Behavior::Pruned(earliest_height), ["finality" | "blocks", key]) = (&behavior, &segments[..])
+    if let (&Behavior::Pruned(earliest_height), ["finality" | "blocks", key] | [key @ "blocks"]) =
+        (&behavior, &segments[..])
         && parse_height(query.get("from_height").map_or(key, String::as_str))
             .is_some_and(|height| height < earliest_height)
     {
@@ -188,10 +195,16 @@ async fn handle_request(
             let chunk = Ok::<_, Infallible>(Bytes::from(vec![b' '; 4096]));
             return Body::from_stream(stream::repeat(chunk)).into_response();
         }
-        (Behavior::HidingProofs | Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions", _]) => None,
-        (Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions"]) => return refuse_request(400, "expired"),
+        (Behavior::ForgettingIds, ["transactions", _]) if !query.contains_key("expires_at_ms") => None,
+        (Behavior::HidingProofs | Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions", _]) => {
+            None
+        }
+        (Behavior::ClaimingExpiry | Behavior::Pruned(_), ["transactions"]) => {
+            return refuse_request(400, "expired");
+        }
         (Behavior::IgnoringChainId, ["transactions"]) if query.contains_key("chain_id") => {
-            let error = json!({ "error": { "code": "invalid_request", "message": "unknown field `chain_id`" } });
+            let error =
+                json!({ "error": { "code": "invalid_request", "message": "unknown field `chain_id`" } });
             return (StatusCode::BAD_REQUEST, Json(error)).into_response();
         }
         (_, ["transactions"]) if is_other_chain && !matches!(behavior, Behavior::IgnoringChainId) => {
@@ -219,15 +232,21 @@ async fn handle_request(
             return Body::from_stream(events.map(Ok::<_, Infallible>)).into_response();
         }
         (_, ["finality", "latest"]) => Some(json!(chain.get_finality(tip_height, level))),
-        (_, ["finality", height]) => parse_height(height).map(|height| json!(chain.get_finality(height, level))),
-        (_, ["blocks", height]) => parse_height(height).map(|height| {
-            let block = &chain.blocks[height as usize - 1].0.block;
-            json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
+        (_, ["finality", height]) => {
+            parse_height(height).map(|height| json!(chain.get_finality(height, level)))
+        }
+        (_, ["blocks", height]) => parse_height(height).map(encode_block),
+        (_, ["blocks"]) => parse_height(&query["from_height"]).map(|height| {
+            (height..=tip_height).take(query["limit"].parse().unwrap()).map(encode_block).collect()
         }),
-        (_, ["epochs", epoch]) => chain.epochs.get(epoch.parse::<usize>().unwrap() - 1).map(|epoch| json!(epoch.proof)),
+        (_, ["epochs", epoch]) => {
+            chain.epochs.get(epoch.parse::<usize>().unwrap() - 1).map(|epoch| json!(epoch.proof))
+        }
         (_, ["blocks", _, "results", id] | ["transactions", id, "result"]) => {
             let proof = chain.results.iter().find(|proof| proof.result.id.to_string() == *id);
-            proof.filter(|proof| proof.execution.finality.header.height <= tip_height).map(|proof| json!(proof))
+            proof
+                .filter(|proof| proof.execution.finality.header.height <= tip_height)
+                .map(|proof| json!(proof))
         }
         (_, ["query"]) => Some(json!(chain.answer_query(serde_json::from_slice(&body).unwrap()))),
         (_, ["genesis"]) => Some(json!(chain.keys.genesis)),

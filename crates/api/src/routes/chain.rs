@@ -1,5 +1,7 @@
 //! Reading blocks, finality objects and the genesis.
 
+use std::num::NonZeroU64;
+
 use axum::{
     Json,
     extract::State,
@@ -13,6 +15,7 @@ use utoipa::IntoParams;
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
 use crate::{
     block_layout::BlockDocument,
+    block_range::open_block_range,
     documents::DocumentKey,
     error::{ErrorCode, Result},
     state::ApiState,
@@ -30,6 +33,23 @@ pub(super) struct StreamQuery {
     from_height: Option<Height>,
 }
 
+const DEFAULT_RANGE_LENGTH: u64 = 100;
+const MAX_RANGE_LENGTH: u64 = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RangeQuery {
+    /// 1 by default.
+    #[param(value_type = Option<u64>)]
+    from_height: Option<Height>,
+    /// The most blocks: 100 by default, and lowered to 1,000.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    limit: Option<NonZeroU64>,
+    /// The level that each block has reached: `preliminary` by default.
+    level: Option<Level>,
+}
+
 async fn serve_document(api: &ApiState, key: DocumentKey) -> Result<Response> {
     let (length, body) = api.documents.open_document(key).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], [(header::CONTENT_LENGTH, length)], body)
@@ -43,6 +63,21 @@ pub(super) async fn get_block(State(api): Api, path: PathResult<Height>) -> Resu
     let height = path?.0;
     api.ledger.get_progress().ensure_reached(height, Level::Preliminary)?;
     Ok(allow_caching(&api, Level::Preliminary, serve_document(&api, DocumentKey::Block(height)).await?))
+}
+
+/// Get consecutive final blocks.
+///
+/// The array has at least one block. It may end before `limit` and before the latest height, as it does at 8 MiB.
+#[utoipa::path(get, path = "/v1/blocks", tag = "chain", params(RangeQuery),
+    responses((status = 200, description = "The blocks", body = Vec<BlockDocument>)))]
+pub(super) async fn get_blocks(State(api): Api, query: QueryResult<RangeQuery>) -> Result<Response> {
+    let (RangeQuery { from_height, limit, level }, progress) = (query?.0, api.ledger.get_progress());
+    let (first_height, level) = (from_height.unwrap_or(Height(1)), level.unwrap_or(Level::Preliminary));
+    progress.ensure_reached(first_height, level)?;
+    let length = limit.map_or(DEFAULT_RANGE_LENGTH, NonZeroU64::get).min(MAX_RANGE_LENGTH);
+    let last_height = progress.get_height(level).min(first_height + (length - 1));
+    let body = open_block_range(&api.documents, first_height, last_height).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 /// Get the finality object of a height.

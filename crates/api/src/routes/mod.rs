@@ -49,6 +49,7 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::get_block_transaction))
         .routes(routes!(chain::get_block))
+        .routes(routes!(chain::get_blocks))
         .routes(routes!(chain::get_finality))
         .routes(routes!(chain::get_latest_finality))
         .routes(routes!(chain::stream_finality))

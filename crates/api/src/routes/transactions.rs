@@ -22,6 +22,7 @@ use crate::{
     budget::Reservation,
     command::Submission,
     error::{ErrorCode, Result},
+    jobs::MAX_READ_DELAY,
     ledger::Lookup,
     state::ApiState,
     submission::{
@@ -49,6 +50,8 @@ pub(super) struct SubmitQuery {
 pub(super) struct ProofQuery {
     /// `full` by default.
     level: Option<Level>,
+    /// The transaction's expiry, with which it is found at any age.
+    expires_at_ms: Option<u64>,
     /// Wait until the transaction reaches the level, instead of answering 404.
     wait: Option<bool>,
     /// The timeout of the wait: 10,000 with the default genesis, and capped by the validator.
@@ -206,7 +209,7 @@ pub(super) async fn submit_transaction(
     })
 }
 
-/// Get the proof of a transaction, until at least 60 s after its expiry.
+/// Get the proof of a transaction: until at least 60 s after its expiry, or at any age with `expires_at_ms`.
 #[utoipa::path(get, path = "/v1/transactions/{id}", tag = "transactions", params(("id" = Hash, Path), ProofQuery),
     responses((status = 200, description = "The proof", body = TransactionProof)))]
 pub(super) async fn get_transaction(
@@ -216,13 +219,15 @@ pub(super) async fn get_transaction(
 ) -> Result<Json<TransactionProof>> {
     let (id, query) = (parse_id(&path?.0)?, query?.0);
     let level = query.level.unwrap_or_default();
-    if query.wait == Some(true) {
-        return Wait::new(&api, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json);
+    match locate_transaction(&api, &id, &query).await? {
+        Location::Block(height) => get_proof(&api, height, id, level).await,
+        Location::Awaited => {
+            Wait::new(&api, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json)
+        }
     }
-    get_proof(&api, find_recent_height(&api, &id)?, id, level).await
 }
 
-/// Get the result proof of a transaction, until at least 60 s after its expiry.
+/// Get the result proof of a transaction: until at least 60 s after its expiry, or at any age with `expires_at_ms`.
 #[utoipa::path(get, path = "/v1/transactions/{id}/result", tag = "application", params(("id" = Hash, Path), ProofQuery),
     responses((status = 200, description = "The proof, for any `code`", body = ResultProof)))]
 pub(super) async fn get_transaction_result(
@@ -232,10 +237,42 @@ pub(super) async fn get_transaction_result(
 ) -> Result<Json<ResultProof>> {
     let (id, query) = (parse_id(&path?.0)?, query?.0);
     let level = query.level.unwrap_or_default();
-    if query.wait == Some(true) {
-        return Wait::new(&api, id, None, query.timeout_ms).wait_for_result(level).await.map(Json);
+    match locate_transaction(&api, &id, &query).await? {
+        Location::Block(height) => get_result(&api, height, &id, level).await.map(Json),
+        Location::Awaited => {
+            Wait::new(&api, id, None, query.timeout_ms).wait_for_result(level).await.map(Json)
+        }
     }
-    get_result(&api, find_recent_height(&api, &id)?, &id, level).await.map(Json)
+}
+
+enum Location {
+    Block(Height),
+    /// The request waits, for a recent or a future block.
+    Awaited,
+}
+
+/// Nothing checks `expires_at_ms` against `id`, so it only selects where to search, and never yields `expired`.
+async fn locate_transaction(api: &ApiState, id: &Hash, query: &ProofQuery) -> Result<Location> {
+    let progress = api.ledger.get_progress();
+    if let Some(expires_at_ms) = query.expires_at_ms
+        && let Ok(Lookup::Evicted) = api.ledger.find_transaction(&progress, id, Some(expires_at_ms))
+    {
+        let (last_height, deadline) =
+            (progress.get_height(Level::Preliminary), Instant::now() + 2 * MAX_READ_DELAY);
+        // The box keeps the futures of waits small.
+        let height =
+            Box::pin(api.waits.search.find_height(*id, expires_at_ms, last_height, deadline)).await?;
+        return height.map(Location::Block).ok_or_else(|| {
+            progress.build_missing_error(format!(
+                "transaction {id} is in no block that expires_at_ms {expires_at_ms} allows"
+            ))
+        });
+    }
+    if query.wait == Some(true) {
+        Ok(Location::Awaited)
+    } else {
+        find_recent_height(api, id).map(Location::Block)
+    }
 }
 
 fn find_recent_height(api: &ApiState, id: &Hash) -> Result<Height> {

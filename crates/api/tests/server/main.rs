@@ -7,6 +7,7 @@ mod client;
 mod clocks;
 mod frames;
 mod limits;
+mod lookups;
 mod monitoring;
 mod openapi;
 mod replication;

@@ -108,7 +108,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 23);
+    assert_eq!(operation_count, 24);
 }
 
 #[tokio::test]

@@ -23,9 +23,18 @@ const MAX_JSON_EXPANSION: usize = 5;
 pub const MAX_BLOCK_JSON_BYTES: usize = MAX_JSON_EXPANSION * MAX_BLOCK_BYTES + MAX_RESPONSE_BYTES;
 
 #[derive(Deserialize)]
-struct BlockResponse {
-    header: Header,
+pub(super) struct BlockResponse {
+    pub header: Header,
     transactions: Vec<Transaction>,
+}
+
+impl BlockResponse {
+    pub fn check_body(self) -> Result<VerifiedBlock, Failure> {
+        let height = self.header.height;
+        VerifiedBlock::new(self.header, self.transactions).ok_or_else(|| {
+            Failure::Invalid(format!("the transactions of block {height} do not match its header"))
+        })
+    }
 }
 
 /// A block whose transactions match its header.
@@ -43,7 +52,7 @@ impl VerifiedBlock {
         if transactions.len() != header.transaction_count as usize {
             return None;
         }
-        let transaction_ids: Vec<Hash> = transactions.iter().map(Transaction::compute_id).collect();
+        let transaction_ids = Transaction::compute_ids(transactions.iter());
         let is_matching = merkle::compute_root(&transaction_ids) == header.transactions_root;
         is_matching.then_some(Self { header, transactions, transaction_ids })
     }
@@ -107,10 +116,8 @@ impl Client {
         total_bytes: &AtomicUsize,
     ) -> Result<VerifiedBlock, Failure> {
         let request = self.endpoints.list[index].get(&format!("/v1/blocks/{height}"));
-        let BlockResponse { header, transactions } =
+        let block: BlockResponse =
             fetch_large_json(request, self.endpoints.get_request_timeout(), max_bytes, total_bytes).await?;
-        VerifiedBlock::new(header, transactions).ok_or_else(|| {
-            Failure::Invalid(format!("the transactions of block {height} do not match its header"))
-        })
+        block.check_body()
     }
 }

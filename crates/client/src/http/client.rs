@@ -90,7 +90,30 @@ impl Client {
 
     /// Returns the proof of a recent transaction. Validators forget an id a minute after its expiry.
     pub async fn get_proof(&self, id: &Hash, level: Level) -> Result<Served<TransactionProof>, Error> {
-        let path = &format!("/v1/transactions/{id}?level={level}");
+        self.fetch_proof(&format!("/v1/transactions/{id}?level={level}"), id, level).await
+    }
+
+    /// Returns the proof of a transaction of any age. No error shows its absence: only [`Self::get_outcome`] does.
+    pub async fn find_proof(
+        &self,
+        id: &Hash,
+        expires_at_ms: u64,
+        level: Level,
+    ) -> Result<Served<TransactionProof>, Error> {
+        self.fetch_proof(
+            &format!("/v1/transactions/{id}?level={level}&expires_at_ms={expires_at_ms}"),
+            id,
+            level,
+        )
+        .await
+    }
+
+    async fn fetch_proof(
+        &self,
+        path: &str,
+        id: &Hash,
+        level: Level,
+    ) -> Result<Served<TransactionProof>, Error> {
         self.endpoints
             .request_any(|index| async move {
                 self.check_proof(index, self.endpoints.fetch_path(index, path).await?, id, level).await

@@ -3,6 +3,7 @@
 mod application;
 mod batch;
 mod block;
+mod block_range;
 mod change;
 mod client;
 mod clock;
@@ -25,6 +26,7 @@ mod transport;
 
 pub use batch::{BatchResults, split_batches};
 pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
+pub use block_range::BlockRange;
 pub use client::Client;
 pub use endpoints::{Endpoints, Served};
 pub use error::{EndpointError, Error, Failure};

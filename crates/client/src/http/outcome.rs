@@ -68,7 +68,10 @@ impl Client {
     /// `expires_at_ms` must be the expiry that `id` was computed from. Another value selects the wrong window.
     /// With a genesis that cannot be checked, the result is the proof or [`Error::UncheckedGenesis`].
     pub async fn get_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let lookup = timeout(self.get_options().hedge_delay.saturating_mul(2), self.get_proof(id, level));
+        let lookup = timeout(
+            self.get_options().hedge_delay.saturating_mul(2),
+            self.find_proof(id, expires_at_ms, level),
+        );
         let lookup = lookup.map(|result| Some(Outcome::Included { proof: result.ok()?.ok()?.value.into() }));
         let mut lookup = pin!(lookup.fuse());
         if let Ok(Some(outcome)) = timeout(self.endpoints.get_probe_delay(), &mut lookup).await {

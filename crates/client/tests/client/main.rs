@@ -11,6 +11,7 @@ mod genesis;
 mod hedging;
 mod identity;
 mod liveness;
+mod lookups;
 mod outcome;
 mod pruning;
 mod requests;
