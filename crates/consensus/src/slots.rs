@@ -2,9 +2,6 @@
 
 use tiercert_types::Slot;
 
-/// Bounds the transaction index, whose entries cost the same however small their transactions are.
-const MAX_TRANSACTIONS_PER_MS: u64 = 64;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SlotSchedule {
     /// The time of slot 0, in milliseconds since the Unix epoch.
@@ -18,9 +15,9 @@ impl SlotSchedule {
         slot.saturating_mul(self.interval_ms).saturating_add(self.origin_ms)
     }
 
-    /// The most transactions in a block that gets a prepare vote. Blocks that are final already may hold more.
-    pub fn get_max_transaction_count(&self) -> usize {
-        self.interval_ms.saturating_mul(MAX_TRANSACTIONS_PER_MS) as usize
+    /// The most transactions in a block under the parameter `max_transactions_per_second`.
+    pub fn get_max_transaction_count(&self, max_transactions_per_second: u64) -> usize {
+        (self.interval_ms.saturating_mul(max_transactions_per_second) / 1000) as usize
     }
 
     /// Returns the last slot at or before `time_ms`, or 0 before the origin.

@@ -131,6 +131,8 @@ pub fn is_recent_evidence(votes: &Certificate, header: &Header) -> bool {
 pub struct Validation<'a> {
     pub epoch: Epoch,
     pub slots: SlotSchedule,
+    /// The limit for a block that gets a prepare vote. Blocks that are final already may hold more.
+    pub max_transaction_count: usize,
     pub schedule: &'a Schedule,
     pub tree: &'a BlockTree,
     /// Every unexpired transaction up to the root of `tree`, or `None` while some are unknown.
@@ -171,7 +173,7 @@ impl Validation<'_> {
             return Err(ProposalError::Deferred);
         }
         let included = self.included.ok_or(ProposalError::Deferred)?;
-        if block.transaction_ids.len() > self.slots.get_max_transaction_count()
+        if block.transaction_ids.len() > self.max_transaction_count
             || !self.has_valid_transactions(block, included)
         {
             return Err(Violation::Transactions.into());

@@ -27,6 +27,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub fn get_max_transaction_count(&self) -> usize {
+        self.slots.get_max_transaction_count(self.parameters.max_transactions_per_second)
+    }
+
     pub fn new(chain: ChainIdentity, validators: &EpochInfo, index: ValidatorIndex) -> Self {
         let topology = Arc::new(Topology::new(&chain.chain_id, validators));
         let view_ms = chain.slots.interval_ms.max(2 * validators.parameters.max_delay_ms);

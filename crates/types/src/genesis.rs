@@ -1,9 +1,11 @@
 //! The genesis: the root of trust of a chain.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, PublicKey, Signature, Slot, TransportKey, development::CombineMode};
+use crate::{
+    Hash, PublicKey, Signature, Slot, TransportKey,
+    parameters::{ExtendedParameters, Parameters, serialize_parameters},
+};
 
 /// The highest allowed `max_block_bytes`. That parameter may be lowered, so a stored block can have this size.
 pub const MAX_BLOCK_BYTES: usize = 16 << 20;
@@ -20,6 +22,7 @@ pub fn get_threshold(validator_count: usize) -> usize {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(try_from = "GenesisDocument")]
 pub struct Genesis {
     pub version: u32,
     pub chain_id: Hash,
@@ -31,7 +34,8 @@ pub struct Genesis {
     /// Whether baseline modes and injected faults are allowed.
     #[serde(default)]
     pub development: bool,
-    #[serde(default)]
+    #[serde(flatten, serialize_with = "serialize_parameters")]
+    #[cfg_attr(feature = "openapi", schema(value_type = crate::parameters::ParameterSections))]
     pub parameters: Parameters,
     /// Absent on a chain that only orders transactions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -121,61 +125,46 @@ impl GenesisValidator {
     }
 }
 
-/// How transactions reach the voters. `journal/data-path-designs.md` compares the choices.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
-pub enum DataPath {
-    /// The proposer sends the whole body, whose size follows estimates of the links and disks.
-    #[default]
-    Estimates,
-    /// Each region sends batches ahead of the block, as fast as a quorum acknowledges them. That doubles the payload
-    /// of a limited link, and keeps the order of each client. It is off because it costs more CPU, and misses limits of
-    /// the simulator's tests with slow links and faulty relays. Turn it on for more than 10,000 transactions a second
-    /// among at most 120 validators.
-    Lanes,
-    /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
-    /// behind one slow link or disk. It is off because it refuses loads that fit. Turn it on only to compare it with `Lanes`.
-    Feedback,
+/// `#[serde(flatten)]` would hide the key and the line of an error, so the fields of [`Genesis`] are repeated here.
+#[derive(Deserialize)]
+#[serde(expecting = "a genesis")]
+struct GenesisDocument {
+    version: u32,
+    chain_id: Hash,
+    genesis_time_ms: u64,
+    block_interval_ms: u64,
+    threshold: usize,
+    share_width: usize,
+    group_key: PublicKey,
+    #[serde(default)]
+    development: bool,
+    #[serde(default)]
+    parameters: Parameters,
+    #[serde(default)]
+    extended_parameters: ExtendedParameters,
+    application: Option<GenesisApplication>,
+    retain_blocks: Option<u64>,
+    validators: Vec<GenesisValidator>,
 }
 
-/// Protocol settings on which all validators agree. None of them affects safety.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(default, deny_unknown_fields)]
-pub struct Parameters {
-    pub combine_mode: CombineMode,
-    pub max_block_bytes: usize,
-    /// The most validators in one shard.
-    pub shard_size: usize,
-    /// The number of combiners per shard, and of aggregators per region, that work without a hedge.
-    pub redundancy: usize,
-    /// The body size per stripe of a proposal. A value of `max_block_bytes` sends whole blocks. The default
-    /// keeps a stripe's message within the first window of an idle TCP connection.
-    pub stripe_bytes: usize,
-    /// Merges once, under one coordinator, instead of mirroring the shares to every region. That saves 40% of the
-    /// traffic between regions, and is off because it adds about 200 ms to the full certificate. Turn it on if
-    /// that traffic costs more. See `journal/merge-scope.md`.
-    pub global_merge: bool,
-    /// The longest expected one-way delay between two validators. All timeouts derive from it.
-    pub max_delay_ms: u64,
-    pub data_path: DataPath,
-}
+impl TryFrom<GenesisDocument> for Genesis {
+    type Error = String;
 
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            combine_mode: CombineMode::Batch,
-            max_block_bytes: 8 << 20,
-            shard_size: 32,
-            redundancy: 2,
-            stripe_bytes: 12 << 10,
-            global_merge: false,
-            max_delay_ms: 150,
-            data_path: DataPath::default(),
-        }
+    fn try_from(document: GenesisDocument) -> Result<Self, String> {
+        Ok(Self {
+            version: document.version,
+            chain_id: document.chain_id,
+            genesis_time_ms: document.genesis_time_ms,
+            block_interval_ms: document.block_interval_ms,
+            threshold: document.threshold,
+            share_width: document.share_width,
+            group_key: document.group_key,
+            development: document.development,
+            parameters: document.extended_parameters.merge_into(document.parameters)?,
+            application: document.application,
+            retain_blocks: document.retain_blocks,
+            validators: document.validators,
+        })
     }
 }
 

@@ -21,6 +21,7 @@ pub mod merkle;
 mod nonce;
 #[cfg(feature = "openapi")]
 mod openapi;
+mod parameters;
 mod query;
 mod record;
 pub mod replication;
@@ -48,12 +49,12 @@ pub use epoch::{
     PeerId, encode_forced_handover,
 };
 pub use genesis::{
-    DataPath, Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, Parameters, get_fault_bound,
-    get_threshold,
+    Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, get_fault_bound, get_threshold,
 };
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use nonce::{NoncePath, NonceTree};
+pub use parameters::{DataPath, Parameters};
 pub use query::{ProofOperation, Query, QueryResponse};
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use result::{

@@ -75,6 +75,12 @@ pub fn check_parameters(parameters: &Parameters, is_development: bool) -> Check 
         2 * MAX_PAYLOAD_BYTES..=MAX_BLOCK_BYTES,
     )?;
     check_range("parameters.stripe_bytes", parameters.stripe_bytes, 1024..=MAX_BLOCK_BYTES)?;
+    // The lower limit leaves room for one transaction in the shortest block interval.
+    check_range(
+        "parameters.max_transactions_per_second",
+        parameters.max_transactions_per_second,
+        100..=1_000_000,
+    )?;
     check_range("parameters.shard_size", parameters.shard_size, 2..=256)?;
     check_range("parameters.redundancy", parameters.redundancy, 1..=8)?;
     check_range("parameters.max_delay_ms", parameters.max_delay_ms, 1..=10_000)

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_dkg::{CeremonyStatus, Step};
 use tiercert_types::{GenesisValidator, State};
 
-use crate::support::{TestCluster, wait_for, wait_for_status};
+use crate::support::{TestCluster, create_transaction, send_request, wait_for, wait_for_status};
 
 fn format_connection(cluster: &TestCluster) -> String {
     format!("--genesis genesis.json --endpoint {}", cluster.get_api_url(0))
@@ -62,6 +63,37 @@ fn approvals_outlast_a_restart_and_a_stalled_ceremony_names_the_absent_validator
     let text = cluster.workspace.run(&format!("epoch status {connection}"));
     assert!(text.contains("lacks at least 1 of its attestations.\nWaiting for validator 3 at "), "{text}");
     cluster.save_transaction(0, "during the change");
+}
+
+/// Submits `count` transactions together, and returns the most that one block holds once they are final.
+fn measure_block_capacity(cluster: &TestCluster, count: usize) -> u64 {
+    let api_url = cluster.get_api_url(0);
+    let first_height = wait_for_status(&api_url, |_| true).preliminary_height + 1;
+    let batch = Value::from_iter((0..count).map(|index| create_transaction(&format!("{index} of {count}"))));
+    wait_for("an accepted batch", || {
+        let (_, results) = send_request(&format!("{api_url}/v1/transactions/batch"), Some(&batch));
+        results.as_array()?.iter().all(|result| result["id"].is_string()).then_some(())
+    });
+    wait_for("the blocks of the batch", || {
+        let (_, blocks) =
+            send_request(&format!("{api_url}/v1/blocks?from_height={first_height}&limit=1000"), None);
+        let counts =
+            blocks.as_array()?.iter().map(|block| block["header"]["transaction_count"].as_u64().unwrap());
+        counts.clone().max().filter(|_| counts.sum::<u64>() == count as u64)
+    })
+}
+
+#[test]
+fn a_change_raises_max_transactions_per_second() {
+    let cluster = TestCluster::start_with(4, |spec| spec.parameters.max_transactions_per_second = 200);
+    let capacity = cluster.get_genesis().block_interval_ms / 5;
+    assert_eq!(measure_block_capacity(&cluster, 5 * capacity as usize), capacity);
+    let arguments = format!("--set max_transactions_per_second=250000 {}", format_connection(&cluster));
+    let summary = cluster.workspace.run(&format!("epoch propose --out faster.json {arguments}"));
+    assert!(summary.contains("max_transactions_per_second: 200 -> 250000"), "{summary}");
+    (0..3).for_each(|index| drop(cluster.workspace.run(&format_approval(&cluster, "faster.json", index))));
+    wait_for_change(&cluster, |status| status.epoch.0 == 1);
+    assert!(measure_block_capacity(&cluster, 1000) > capacity);
 }
 
 #[test]

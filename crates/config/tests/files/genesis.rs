@@ -1,6 +1,6 @@
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tiercert_config::{ChainSettings, create_genesis, read_genesis, read_roster, write_dealing};
 
 use crate::{Ceremony, assert_refused, create_settings, edit_json, edit_text};
@@ -35,6 +35,45 @@ fn refuses_each_invalid_field_by_name() {
     }
     fs::write(&path, r#"{"version": 7, "members": []}"#).unwrap();
     assert_refused(read_genesis(&path), "version 7 is newer");
+}
+
+#[test]
+fn later_parameters_are_written_outside_parameters_and_read_from_either_section() {
+    let ceremony = Ceremony::new();
+    let (original, path) =
+        (read_genesis(&ceremony.get_path("dealer/genesis.json")).unwrap(), ceremony.get_path("new.json"));
+    let released = json!(original);
+    assert_eq!(released["parameters"].as_object().unwrap().len(), 7, "clients of 0.4.0 reject any other key");
+    assert_eq!(released.get("extended_parameters"), None);
+    assert_eq!(original.parameters.max_transactions_per_second, 64_000);
+    let read_edited = |in_parameters: Option<u64>, extended: Value| {
+        let mut document = released.clone();
+        document["extended_parameters"] = extended;
+        if let Some(rate) = in_parameters {
+            document["parameters"]["max_transactions_per_second"] = json!(rate);
+        }
+        fs::write(&path, document.to_string()).unwrap();
+        read_genesis(&path)
+    };
+    let extended = json!({"max_transactions_per_second": 250_000});
+    for raised in
+        [read_edited(None, extended.clone()).unwrap(), read_edited(Some(250_000), json!({})).unwrap()]
+    {
+        assert_eq!(raised.parameters.max_transactions_per_second, 250_000);
+        assert_eq!(raised.compute_chain_id(), original.chain_id);
+        for written in [json!(raised), json!(raised.to_compact())] {
+            assert_eq!(
+                (&written["parameters"], &written["extended_parameters"]),
+                (&released["parameters"], &extended)
+            );
+        }
+    }
+    assert_refused(
+        read_edited(Some(1000), extended),
+        "differs from extended_parameters.max_transactions_per_second",
+    );
+    assert_refused(read_edited(None, json!({"max_rate": 1})), "extended_parameters.max_rate");
+    assert_refused(read_edited(Some(99), json!({})), "max_transactions_per_second is 99");
 }
 
 #[test]

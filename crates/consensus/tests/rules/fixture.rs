@@ -136,6 +136,7 @@ impl Node {
         let validation = Validation {
             epoch: Epoch::ZERO,
             slots: SLOTS,
+            max_transaction_count: SLOTS.get_max_transaction_count(64_000),
             schedule: &build_schedule(),
             tree: &self.tree,
             included: Some(&self.included),

@@ -329,6 +329,7 @@ impl Agreement {
         let validation = Validation {
             epoch: self.config.epoch,
             slots: self.config.slots,
+            max_transaction_count: self.config.get_max_transaction_count(),
             schedule: &self.config.schedule,
             tree: chain.get_tree(),
             included: chain.damage.is_index_complete().then_some(&included),

@@ -153,7 +153,7 @@ impl Transactions {
         let delivered_bytes = self.usage.get_peak_bytes(|block| block.body_bytes);
         let used_bytes = delivered_bytes.max(self.arrivals.latest_body_bytes);
         // A block holds whole transactions.
-        let max_count = self.config.slots.get_max_transaction_count();
+        let max_count = self.config.get_max_transaction_count();
         let max_bytes = max_count.min(self.config.parameters.max_block_bytes / size) * size;
         let [limit, mut shared_limit] = [self.capacity.predict_limit(), self.capacity.predict_shared_limit()]
             .map(|limit| {
@@ -342,8 +342,7 @@ impl Transactions {
                 && !pending_ids.contains(id)
                 && index.get_height(id, transaction.expires_at_ms).is_none()
         });
-        let (Config { topology, parameters, slots, .. }, roles) =
-            (&*self.config, context.get_current_roles());
+        let (Config { topology, parameters, .. }, roles) = (&*self.config, context.get_current_roles());
         // A combiner sends for its whole shard.
         let get_weight = |sender| match roles.is_combiner(sender) && sender != self.config.index {
             true => topology.shards[topology.get_shard(sender)].members.len(),
@@ -356,7 +355,7 @@ impl Transactions {
             body_bytes += entry.transaction.get_encoded_size();
             body_bytes <= parameters.max_block_bytes
         });
-        entries.truncate(fitting.take(slots.get_max_transaction_count()).count());
+        entries.truncate(fitting.take(self.config.get_max_transaction_count()).count());
         entries.sort_unstable_by_key(|(entry_id, _)| *entry_id);
         Selection {
             entries: entries.into_iter().map(|(_, entry)| (entry.id, &entry.transaction)).collect(),

@@ -122,6 +122,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             max_delay_ms,
             global_merge: rng.random_bool(0.15),
             data_path: crate::config::read_default_data_path(),
+            ..Parameters::default()
         },
         block_interval_ms: if rng.random_bool(if validator_count < 14 { 0.06 } else { 0.2 }) {
             pick(rng, &[100, 2000, 30_000, 60_000])

@@ -167,6 +167,7 @@ impl Process {
                     epoch: Epoch::ZERO,
                     next_epoch_hash: None,
                     slots: SlotSchedule { origin_ms: 0, interval_ms: 1 },
+                    max_transaction_count: 64,
                     schedule: &consensus::Schedule::new(order, THRESHOLD, 1),
                     tree: &self.tree,
                     included: Some(&TransactionIndex::default()),

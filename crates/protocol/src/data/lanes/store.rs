@@ -327,8 +327,7 @@ impl Store {
             lanes[..=index].rotate_right(1);
         }
         let (mut parts, mut selected_ids) = (Vec::<CutPart>::new(), HashSet::<_, IdHasher>::default());
-        let max_count =
-            context.config.slots.get_max_transaction_count().min(max_work.transaction_count as usize);
+        let max_count = context.config.get_max_transaction_count().min(max_work.transaction_count as usize);
         let (mut body_bytes, mut free_gas) = (0, max_work.gas);
         for (lane_count, lane) in (1..=lanes.len()).rev().zip(lanes) {
             let end_bytes = body_bytes + (max_bytes - body_bytes) / lane_count;
