@@ -120,7 +120,11 @@ impl Executions {
         let tallies = if hop == Hop::Shard { &mut self.shard_tallies } else { &mut self.quorum_tallies };
         for signed in votes {
             let app_height = signed.vote.execution.app_height;
-            if (1..=MAX_UNCERTIFIED_COUNT).contains(&app_height.saturating_sub(latest.certified_app_height)) {
+            let is_usable = match app_height.saturating_sub(latest.certified_app_height) {
+                1 => signed.vote.previous_hash == latest.last_execution_hash,
+                distance => (2..=MAX_UNCERTIFIED_COUNT).contains(&distance),
+            };
+            if is_usable {
                 tallies.entry(app_height).or_default().insert_part(sender, signed, chain.get_view(), context);
             }
         }
@@ -164,6 +168,11 @@ impl Executions {
         let first_app_height = latest.certified_app_height + 1;
         for tallies in [&mut self.shard_tallies, &mut self.quorum_tallies] {
             tallies.retain(|&app_height, _| app_height >= first_app_height);
+            // After a repair of the applications, an old certificate that continues no certified result would outweigh
+            // the new votes.
+            tallies
+                .entry(first_app_height)
+                .and_modify(|tally| tally.retain_successors(latest.last_execution_hash));
         }
         self.own_votes.retain(|&app_height, _| app_height >= first_app_height);
 

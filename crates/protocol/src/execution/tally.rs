@@ -61,6 +61,12 @@ impl Tally {
         }
     }
 
+    /// Removes the parts and the sum whose `previous_hash` differs.
+    pub fn retain_successors(&mut self, previous_hash: Hash) {
+        self.parts.retain(|_, part| part.signed.vote.previous_hash == previous_hash);
+        self.is_changed |= self.sum.take_if(|sum| sum.vote.previous_hash != previous_hash).is_some();
+    }
+
     /// Returns the signers of the result that has the most, and the senders of their disjoint parts.
     fn select_parts(&self, validator_count: usize) -> Option<(Bitmap, Vec<ValidatorIndex>)> {
         let (mut parts, mut selections) = (Vec::from_iter(&self.parts), BTreeMap::new());

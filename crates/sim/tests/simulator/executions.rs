@@ -4,12 +4,14 @@ use std::collections::HashSet;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_protocol::{Hop, Message};
+use tiercert_protocol::{ApplicationReport, Hop, Input, Message};
 use tiercert_sim::{
     ApplicationBehavior, Config, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
     Violation,
 };
-use tiercert_types::{ApplicationCounters, ClientId, DrainError, Hash, Level, Parameters, Refusal};
+use tiercert_types::{
+    ApplicationCounters, ClientId, DrainError, Execution, ExecutionVote, Hash, Level, Parameters, Refusal,
+};
 
 use crate::{drain_operator::Operator, support::*};
 
@@ -138,6 +140,23 @@ fn without_t_equal_results_empty_blocks_continue_until_the_applications_are_repa
         simulation.finish()?;
     }
     Ok(())
+}
+
+/// Applications that differ at one height and are repaired there can leave a certificate for the next one.
+#[test]
+fn certificate_that_continues_an_abandoned_result_does_not_block_the_repaired_one() -> TestResult {
+    let mut simulation = start_with_application(Config::new(4))?;
+    stop_applications(&mut simulation, 0..4);
+    simulation.run_for(6 * SECOND)?;
+    let last = simulation.iter_certified_executions().last().unwrap().clone();
+    let execution = Execution { app_height: last.app_height + 2, ..last };
+    let votes = vec![ExecutionVote { previous_hash: Hash::default(), execution }];
+    let report = ApplicationReport { votes, ..Default::default() };
+    (0..4).for_each(|process| simulation.inject_input(process, Input::Application(report.clone())));
+    simulation.run_for(4 * SECOND)?;
+    restart_applications(&mut simulation, 0..3, ApplicationBehavior::default());
+    wait_for_new_result(&mut simulation, 4 * SECOND)?;
+    simulation.finish()
 }
 
 #[test]
