@@ -82,9 +82,10 @@ impl Operators {
         process.read_stdout()
     }
 
-    /// Runs the commands under `heading`, and then does the restart that they ask systemd for.
-    fn run_procedure(&mut self, index: usize, heading: &str) {
-        assert!(self.run_commands(index, &find_commands(heading)).ends_with("systemctl restart tiercert\n"));
+    /// Runs the commands under `heading`, which must end with `systemctl_verb`, and then restarts the validator.
+    fn run_procedure(&mut self, index: usize, heading: &str, systemctl_verb: &str) {
+        let output = self.run_commands(index, &find_commands(heading));
+        assert!(output.ends_with(&format!("systemctl {systemctl_verb} tiercert\n")), "{output}");
         self.stop_node(index);
         self.nodes[index] = self.spawn_node(index);
         wait_for_status(&self.get_api_url(index), |status| status.voting);
@@ -131,7 +132,7 @@ fn the_setup_and_the_procedure_for_a_lost_configuration_work_as_written() {
     let config_path = operators.workspace.get_path("etc-3/config.toml");
     let original = fs::read_to_string(&config_path).unwrap();
     fs::remove_file(&config_path).unwrap();
-    operators.run_procedure(3, "## Replace a lost configuration");
+    operators.run_procedure(3, "## Replace a lost configuration", "start");
     assert_eq!(fs::read_to_string(&config_path).unwrap(), original);
     assert!(!operators.nodes[3].read_stderr().contains("vote log"));
     assert_retained(&operators.get_api_url(3), &proof);
@@ -144,7 +145,7 @@ fn the_procedure_for_a_changed_address_works_as_written() {
     let (mut operators, _) = Operators::set_up();
     operators.save_transaction(3, "before");
     for index in [3, 0, 1, 2] {
-        operators.run_procedure(index, "## Change a validator's address");
+        operators.run_procedure(index, "## Change a validator's address", "restart");
     }
     let new_address = operators.get_address(2 * VALIDATOR_COUNT);
     for index in 0..VALIDATOR_COUNT {
@@ -162,8 +163,10 @@ fn a_backup_of_the_keys_from_before_a_move_is_restored_as_written() {
     let (mut operators, _) = Operators::set_up();
     let proof = operators.save_transaction(3, "before");
     operators.run_commands(3, "cp -a /etc/tiercert backup");
+    // All validators restart together here, so the drain that follows this command does not apply.
+    let commands = find_commands("## Change a validator's address");
     for index in [3, 0, 1, 2] {
-        let output = operators.run_commands(index, &find_commands("## Change a validator's address"));
+        let output = operators.run_commands(index, commands.lines().next().unwrap());
         assert!(output.contains("back up its genesis and configuration again"), "{output}");
     }
     (0..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
