@@ -30,7 +30,7 @@ mod voter;
 pub use block_tree::{BlockId, BlockTree, Missing};
 pub use execution::advance_counters;
 pub use metadata::Metadata;
-pub use permit::{ProposalPermit, SharePermit, VotePermit};
+pub use permit::{ProposalPermit, ReportPermit, SharePermit, VotePermit};
 pub use recovery::{FLOOR_DISTANCE, Phase, Recovery, RecoveryEvent};
 pub use schedule::{REPORT_VIEW_COUNT, Schedule, compute_proposer_order};
 pub use slots::SlotSchedule;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiercert_types::{Block, Statement, View};
+use tiercert_types::{Block, Hash, Statement, View};
 
 use crate::block_tree::BlockId;
 
@@ -24,6 +24,14 @@ impl SharePermit {
     pub fn get_block(self) -> BlockId {
         self.0
     }
+}
+
+/// Permits a report for a forced handover.
+#[derive(Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ReportPermit {
+    pub nonce: Hash,
+    pub has_current_log: bool,
 }
 
 /// Permits one proposal.

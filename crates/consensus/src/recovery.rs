@@ -15,7 +15,7 @@
 //!
 //! A floor binds only once it is passed. Otherwise one restart and f silent validators would halt the chain.
 
-use tiercert_types::{DurableState, View};
+use tiercert_types::{DurableState, ForceApproval, Hash, LoggedReport, View};
 
 /// The distance from the highest answered view to the floor.
 pub const FLOOR_DISTANCE: u64 = 3;
@@ -55,6 +55,8 @@ pub struct Recovery {
     /// Whether the log is a copy, which may be old. Until a peer shows that, it is checked like any other.
     is_log_copy: bool,
     confirmation: Confirmation,
+    /// After a report for a forced handover, rules 1 to 4 no longer apply.
+    report: Option<LoggedReport>,
 }
 
 /// The progress of the floor of this start.
@@ -74,6 +76,7 @@ impl Recovery {
             is_log_lost: log.is_lost,
             is_log_copy: log.is_copy,
             confirmation: Confirmation::Pending,
+            report: log.report.map(|report| LoggedReport { nonce: log.get_report_nonce(), ..report }),
         }
     }
 
@@ -83,6 +86,25 @@ impl Recovery {
 
     pub fn is_log_lost(&self) -> bool {
         self.is_log_lost
+    }
+
+    pub fn is_log_copy(&self) -> bool {
+        self.is_log_copy
+    }
+
+    pub fn get_report(&self) -> Option<LoggedReport> {
+        self.report
+    }
+
+    /// Returns the nonce to log: that of an earlier report if it is still valid, and otherwise `new_nonce`.
+    pub(crate) fn record_report(&mut self, new_nonce: Hash) -> Hash {
+        self.is_log_lost |= std::mem::take(&mut self.is_log_copy);
+        *self.report.get_or_insert_default().nonce.get_or_insert(new_nonce)
+    }
+
+    /// Returns whether `approval` is the only one of this epoch, and follows a report.
+    pub(crate) fn record_approval(&mut self, approval: ForceApproval) -> bool {
+        self.report.as_mut().is_some_and(|report| *report.approval.get_or_insert(approval) == approval)
     }
 
     /// Whether the log qualifies for the second path.
@@ -103,6 +125,7 @@ impl Recovery {
     /// Whether rules 2 to 4 apply in `view`.
     pub fn allows_vote(&self, view: View) -> bool {
         view > self.recorded_floor
+            && self.report.is_none()
             && match self.phase {
                 Phase::Querying | Phase::BelowFloor(_) | Phase::RecordingFloor => false,
                 Phase::Recovered => true,
@@ -168,6 +191,7 @@ impl Recovery {
 
     pub(crate) fn mark_log_lost(&mut self) {
         self.is_log_lost = true;
+        self.report.iter_mut().for_each(|report| report.nonce = None);
         if let Phase::Resumed(_) = self.phase {
             self.phase = Phase::Querying;
         }

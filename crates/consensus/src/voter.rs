@@ -12,19 +12,26 @@
 //! A voter serves one epoch. For a closing block, rule 3 casts a close vote, which names the epoch's last block. So a
 //! closing block is never final, and its height is left to the next epoch.
 //!
+//! A report for a forced handover ends rules 1 to 4 in the epoch. The operator can then approve one last block, with a
+//! close vote that belongs to no view.
+//!
 //! A vote is durable before it is permitted, with the blocks and proofs that allowed it. A store vote is permitted
 //! once the blocks up to its height are durable.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use tiercert_types::{
-    BlockKind, DurableState, FinalBlock, Hash, Header, Height, Record, Statement, View, Vote, VoteKind,
+    Block, BlockKind, DurableState, FinalBlock, ForceApproval, Hash, Header, Height, Record, Statement, View,
+    Vote, VoteKind,
 };
 
 use crate::{
     block_tree::{BlockId, BlockTree},
     metadata::MetadataVersion,
-    permit::{ProposalPermit, SharePermit, VotePermit},
+    permit::{ProposalPermit, ReportPermit, SharePermit, VotePermit},
     recovery::{Phase, Recovery, RecoveryEvent},
     validity::{ValidBlock, find_parent},
 };
@@ -56,6 +63,10 @@ pub enum Event {
     /// This validator's signature on the statement has been verified: a commit vote within a certificate, any
     /// other also within a smaller aggregate.
     OwnVote(Statement),
+    /// The operator stops rules 1 to 4 for a forced handover. The nonce must be new.
+    Report(Hash),
+    /// The operator approves a last block, which is given if no validator has proposed it.
+    Approval(ForceApproval, Option<Arc<Block>>),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -73,6 +84,7 @@ enum Unsynced {
     Vote(Statement),
     Floor,
     Loss,
+    Report,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -121,7 +133,8 @@ impl Voter {
             get_statement(vote, tree)
                 .filter(|statement| (is_trusted && vote.view > log.floor) || !can_conflict(statement, tree))
         });
-        (voter, statements.flat_map(permit_vote).collect())
+        let approval = log.report.and_then(|report| report.approval).map(ForceApproval::to_statement);
+        (voter, statements.chain(approval).flat_map(permit_vote).collect())
     }
 
     /// Starts an epoch without the restart rule. The caller guarantees that no earlier process of this validator has
@@ -157,6 +170,11 @@ impl Voter {
             Event::RootChanged => Vec::new(),
             Event::Recovery(event) => self.recover(event, tree).into_iter().collect(),
             Event::OwnVote(statement) => self.check_log(&statement, tree).into_iter().collect(),
+            Event::Report(nonce) => {
+                let record = Record::Report(Some(self.recovery.record_report(nonce)));
+                vec![self.persist(vec![record], Unsynced::Report)]
+            }
+            Event::Approval(approval, block) => self.approve(approval, block, tree).into_iter().collect(),
         });
         actions
     }
@@ -207,7 +225,9 @@ impl Voter {
         let id = BlockId { height, block_hash };
         let mut actions = vec![Action::SignShare(SharePermit(id))];
         // The current log may still be put back, and a certificate with this vote would then show it to be old.
-        let may_be_replaced = self.recovery.get_phase() == Phase::Querying && !self.recovery.can_resume();
+        let may_be_replaced = self.recovery.get_phase() == Phase::Querying
+            && !self.recovery.can_resume()
+            && self.recovery.get_report().is_none();
         let Some(block) = tree.get_block(&block_hash).filter(|_| !may_be_replaced) else { return actions };
         let vote = Vote { view: block.header.get_view(), kind: VoteKind::Commit(block_hash) };
         let statement = id.to_statement();
@@ -217,6 +237,38 @@ impl Voter {
             actions.push(Action::SignVote(VotePermit(statement)));
         }
         actions
+    }
+
+    fn approve(
+        &mut self,
+        approval: ForceApproval,
+        block: Option<Arc<Block>>,
+        tree: &mut BlockTree,
+    ) -> Option<Action> {
+        self.recovery.record_approval(approval).then(|| {
+            block.into_iter().for_each(|block| tree.insert_block(block));
+            let mut records = tree.take_unlogged_records(approval.block_hash);
+            records.push(Record::Approval(approval));
+            self.persist(records, Unsynced::Vote(approval.to_statement()))
+        })
+    }
+
+    /// Whether the validator has reported, and that and any approval are durable.
+    pub fn is_report_durable(&self) -> bool {
+        self.recovery.get_report().is_some_and(|report| {
+            let approval = report.approval.map(|approval| Unsynced::Vote(approval.to_statement()));
+            self.unsynced.iter().all(|&entry| entry != Unsynced::Report && Some(entry) != approval)
+        })
+    }
+
+    /// Permits a report that names a certified block of `view`. Damage can remove a block that has this validator's commit
+    /// vote, so the log counts as current only if all later views with such a vote, or up to the floor, are skipped.
+    pub fn permit_report(&self, view: View, tree: &BlockTree) -> Option<ReportPermit> {
+        let nonce = self.recovery.get_report()?.nonce.filter(|_| self.is_report_durable())?;
+        let commit = self.votes.iter().rfind(|vote| matches!(vote.kind, VoteKind::Commit(_)));
+        let last_view = self.recovery.get_recorded_floor().max(commit.map_or(View::ZERO, |vote| vote.view));
+        let is_complete = (view + 1).iter_through(last_view).all(|view| tree.get_skip_proof(view).is_some());
+        Some(ReportPermit { nonce, has_current_log: is_complete && self.recovery.can_resume() })
     }
 
     fn store(&mut self, height: Height, tree: &BlockTree) -> Option<Action> {
@@ -238,6 +290,7 @@ impl Voter {
     /// Whether [`Event::ProposerTurn`] is still of use in `view`.
     pub fn can_propose(&self, view: View) -> bool {
         view > self.proposed_view
+            && self.recovery.get_report().is_none()
             && !self.has_voted(view, |_| true)
             && self.recovery.get_phase() != Phase::Querying
     }
@@ -287,7 +340,7 @@ impl Voter {
                 return permit_vote(statement).collect();
             }
             Some(Unsynced::Floor) => self.recovery.finish_recording(),
-            Some(Unsynced::Loss) | None => {}
+            Some(Unsynced::Loss | Unsynced::Report) | None => {}
         }
         Vec::new()
     }

@@ -4,7 +4,7 @@ use tiercert_protocol::{Input, Validator};
 use tiercert_types::PeerId;
 use tokio::sync::oneshot;
 
-use crate::control::Response;
+use crate::control::{Reply, Response};
 
 #[derive(Default)]
 pub struct DrainRequests {
@@ -23,7 +23,7 @@ impl DrainRequests {
             return None;
         }
         if let Some(result) = validator.get_drain_result() {
-            let response = result.map_err(|error| error.to_string());
+            let response = result.map(|()| Reply::Done).map_err(|error| error.to_string());
             self.replies.drain(..).for_each(|reply| drop(reply.send(response.clone())));
             return None;
         }

@@ -22,9 +22,10 @@ use crate::{
     application::watch_reports,
     ceremony::NodeCondition,
     completion::Completion,
-    control::{ControlCommand, Request},
+    control::{ControlCommand, Reply, Request},
     drain::DrainRequests,
     epochs::StoredEpochs,
+    force::ForceRequests,
     history::History,
     node::{Channels, Node},
     peers::PeerDirectory,
@@ -50,6 +51,7 @@ pub struct Driver<'a> {
     pub worker: Worker,
     pub history: History,
     pub drain_requests: DrainRequests,
+    pub force_requests: ForceRequests,
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -99,6 +101,7 @@ impl Driver<'_> {
         loop {
             self.advance();
             let validator = self.supervisor.get_validator();
+            self.force_requests.send_replies(validator);
             if let Some(input) = validator.and_then(|validator| self.drain_requests.poll_trial(validator)) {
                 self.handle_input(input);
                 continue;
@@ -243,10 +246,14 @@ impl Driver<'_> {
                 self.handle_input(Input::Drain);
             }
             Request::UndoDrain => {
-                let _ = reply.send(Ok(()));
+                let _ = reply.send(Ok(Reply::Done));
                 self.handle_input(Input::UndoDrain);
             }
             Request::Approve(approved) => self.node.ceremony.submit_approval(approved, reply),
+            Request::Force(request) => {
+                self.force_requests.execute_request(request, reply, self.supervisor.get_validator_mut());
+                self.execute_outputs();
+            }
         }
     }
 

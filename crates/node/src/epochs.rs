@@ -30,7 +30,15 @@ impl EpochSource for StoredEpochs {
     fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
         let Keys { vote_secret, transport_secret } = &self.keys;
         let index = info.find_index(PeerId(transport_secret.get_public_key()))?;
-        let (epoch, share) = (info.epoch, self.ceremony.wait_for_share(info));
+        // No ceremony ends with a forced handover, which keeps the shares.
+        let previous = self.read_info(info.epoch.saturating_sub(1));
+        let dealt = previous.as_ref().filter(|previous| {
+            previous
+                .members
+                .get(index.as_usize())
+                .is_some_and(|member| member.share_keys == info.members[index].share_keys)
+        });
+        let (epoch, share) = (info.epoch, self.ceremony.wait_for_share(dealt.unwrap_or(info)));
         if share.is_none() {
             tracing::warn!(%epoch, "this validator has no threshold share, so it adds to no full certificate");
         }

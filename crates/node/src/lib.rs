@@ -24,6 +24,7 @@ mod drain;
 mod driver;
 mod epochs;
 mod follower;
+mod force;
 mod history;
 mod log_writer;
 mod node;
@@ -211,6 +212,7 @@ fn run_validator(
         faults: None,
         fault_settings: faults,
         drain_requests: DrainRequests::default(),
+        force_requests: Default::default(),
         worker: worker::Worker::start(node.completion_sender.clone())?,
         history: history::History::start(node.reader.clone(), node.completion_sender.clone())?,
         node,

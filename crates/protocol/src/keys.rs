@@ -9,11 +9,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tiercert_consensus::{BlockId, ProposalPermit, SharePermit, Verified, Verify, VotePermit};
+use tiercert_consensus::{BlockId, ProposalPermit, ReportPermit, SharePermit, Verified, Verify, VotePermit};
 use tiercert_crypto::{Aggregation, Claim, Hint, Scheme, Share};
 use tiercert_types::{
-    Aggregate, Certificate, DurableState, Epoch, ExecutionVote, FullCertificate, Hash, Signature, Statement,
-    TransportSignature, ValidatorIndex,
+    Aggregate, Bitmap, Certificate, DurableState, Epoch, ExecutionVote, ForceReport, FullCertificate, Hash,
+    Signature, Statement, TransportSignature, ValidatorIndex,
 };
 
 use crate::{
@@ -209,6 +209,16 @@ impl Verifier {
         )
     }
 
+    /// Checks only the signature.
+    pub fn verify_report(&self, report: &ForceReport) -> bool {
+        let validator_count = self.config.validator_count;
+        report.validator.as_usize() < validator_count && {
+            let signers = Bitmap::from_indices(validator_count, [report.validator]);
+            let part = Aggregate { signers, signature: report.signature };
+            self.count_check().aggregate_answers(&report.compute_digest(), &[&part]).aggregate.is_some()
+        }
+    }
+
     /// Adds disjoint `parts`, and finds the invalid ones.
     pub fn aggregate(&self, statement: &Statement, parts: &[&Aggregate]) -> Aggregation {
         self.count_check().aggregate(statement, parts)
@@ -326,6 +336,11 @@ impl Signer {
             signature: self.scheme.sign_digest(&header.compute_digest(&self.chain_id, epoch)),
             header,
         }
+    }
+
+    pub fn sign_report(&self, permit: ReportPermit, report: &mut ForceReport) {
+        assert_eq!((report.nonce, report.has_current_log), (permit.nonce, permit.has_current_log));
+        report.signature = self.scheme.sign_answer(&report.compute_digest());
     }
 
     pub fn sign_evidence(&self, evidence: &mut SignedEvidence) {

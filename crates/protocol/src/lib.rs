@@ -21,6 +21,7 @@ mod data;
 mod drain;
 mod execution;
 pub mod follower;
+mod forced_handover;
 mod freshness;
 mod identity;
 mod ingress;
@@ -53,6 +54,7 @@ mod traces;
 mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
+pub use forced_handover::ForceError;
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};

@@ -1,5 +1,6 @@
 //! Owns the parts of the validator, and passes inputs and results between them.
 
+mod force;
 mod handover;
 mod messages;
 
@@ -9,8 +10,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, Verified};
 use tiercert_types::{
-    Certificate, ClientId, DrainError, Hash, Health, NotReadyReason, Refusal, State, Statement, Transaction,
-    ValidatorIndex,
+    Certificate, ClientId, DrainError, EpochInfo, Hash, Health, NotReadyReason, Refusal, State, Statement,
+    Transaction, ValidatorIndex,
     development::{Diagnostics, Statistics},
     replication::NonceReceipt,
 };
@@ -52,6 +53,7 @@ use crate::{
 
 pub struct Validator {
     config: Arc<Config>,
+    info: Arc<EpochInfo>,
     node: NodeIdentity,
     signer: Signer,
     presigning: Presigning,
@@ -162,6 +164,7 @@ impl Validator {
             outbox: Outbox::new(config.clone(), now),
             budget: Budget::default(),
             config,
+            info,
             node,
             signer,
             verifier,
@@ -425,6 +428,7 @@ impl Validator {
             && !chain.get_windows().is_far_behind();
         (self.is_voting() || can_resume)
             && self.shutdown.is_none()
+            && !self.has_reported()
             && self.drain.get_state().is_none()
             && chain.damage.is_index_complete()
             && !timeouts.is_disk_too_slow()

@@ -94,6 +94,10 @@ impl Checkpoint {
         if state.is_lost {
             appender.push(Entry::StateLost, &())?;
         }
+        if let Some(report) = &state.report {
+            appender.push(Entry::Report(report.nonce), &())?;
+            report.approval.map(|approval| appender.push(Entry::Approval(approval), &())).transpose()?;
+        }
         for vote in &state.votes {
             appender.push(Entry::Vote(*vote), &())?;
         }

@@ -123,6 +123,10 @@ impl FloorFile {
         self.position > position
     }
 
+    pub fn get_epoch(&self) -> Epoch {
+        self.position.epoch
+    }
+
     pub fn is_replacing(&self) -> bool {
         self.flags & REPLACING_FLAG != 0
     }

@@ -8,7 +8,7 @@
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Aggregate, Epoch, FullCertificate, Hash, Header, Height, View, Vote};
+use tiercert_types::{Aggregate, Epoch, ForceApproval, FullCertificate, Hash, Header, Height, View, Vote};
 
 use crate::{
     FORMAT_VERSION, MAX_PAYLOAD_BYTES,
@@ -161,6 +161,8 @@ pub enum Entry {
         height: Height,
         view: View,
     },
+    Report(Option<Hash>),
+    Approval(ForceApproval),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

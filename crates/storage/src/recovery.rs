@@ -160,7 +160,9 @@ fn recover_active(
         tracing::warn!(votes_may_be_lost = scan.has_lost_frames, "{} is damaged", path.display());
     }
     // The log of a follower does not show whether the keys of its new owner have voted.
-    checkpoint.state.is_lost |= scan.has_lost_frames || !has_same_owner;
+    if scan.has_lost_frames || !has_same_owner {
+        checkpoint.apply(&Record::StateLost);
+    }
     // The damaged segment is not cut: its damage must stay visible until the next one records it.
     open_segment()?.sync()?;
     let appender = checkpoint.start_segment(directory, &reader, identity, header.number.saturating_add(1))?;
@@ -188,7 +190,7 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
         }
         None => Checkpoint::default(),
     };
-    checkpoint.state.is_lost = true;
+    checkpoint.apply(&Record::StateLost);
     while number < u32::MAX && directory.contains(&get_sealed_name(number))? {
         number += 1;
     }
@@ -260,6 +262,8 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
         Entry::Vote(vote) => Some(Record::Vote(vote)),
         Entry::Floor(view) => Some(Record::Floor(view)),
         Entry::StateLost => Some(Record::StateLost),
+        Entry::Report(nonce) => Some(Record::Report(nonce)),
+        Entry::Approval(approval) => Some(Record::Approval(approval)),
         Entry::Proof => reader.read_value(extent)?.map(Record::Proof),
         Entry::Saved { epoch } => reader.read_value(extent)?.map(|(height, signers, signature)| {
             Record::Saved(SavedCertificate { epoch, height, signers, signature })

@@ -86,7 +86,9 @@ impl Writer {
         let floor_file = self.floor_file.insert(FloorFile::read(path, self.appender.header.identity)?);
         let Checkpoint { state, is_outdated: was_outdated, replayed_position, .. } = &mut self.checkpoint;
         let position = if *was_outdated { Default::default() } else { *replayed_position };
-        let is_outdated = !state.is_lost && floor_file.exceeds_position(position);
+        // The nonce would make a lost log current in an epoch in which the validator has used another.
+        let has_outdated_report = state.get_report_nonce().is_some() && floor_file.get_epoch() > state.epoch;
+        let is_outdated = has_outdated_report || (!state.is_lost && floor_file.exceeds_position(position));
         let is_restored = !state.is_lost && floor_file.is_restored();
         if is_outdated && !*was_outdated {
             (state.is_copy, *was_outdated) = (true, true);
@@ -231,6 +233,8 @@ impl Writer {
             Record::Vote(vote) => drop(appender.push(Entry::Vote(*vote), &())?),
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
+            Record::Report(nonce) => drop(appender.push(Entry::Report(*nonce), &())?),
+            Record::Approval(approval) => drop(appender.push(Entry::Approval(*approval), &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
             Record::EpochStart(start) => {
                 self.store_epoch_start(start, self.checkpoint.state.get_tip_height())?;
@@ -255,8 +259,9 @@ impl Writer {
         self.appender.flush_if_full()?;
         // A new segment costs several syncs, so it starts after a final block, when no vote is waiting.
         let is_full = self.exceeds_limits(if matches!(record, Record::Final(_)) { 1 } else { 2 });
-        // Only a segment header records that the log has stopped being a copy.
-        if is_full || was_copy != self.checkpoint.state.is_copy {
+        // Only a segment header records that the log has stopped being a copy. After a report, the segment's number in the
+        // floor file outdates every log that would still vote.
+        if is_full || was_copy != self.checkpoint.state.is_copy || matches!(record, Record::Report(_)) {
             self.change_segment()?;
         }
         Ok(())

@@ -14,6 +14,7 @@ mod commitments;
 pub mod development;
 mod drain;
 mod epoch;
+mod forced_handover;
 mod genesis;
 mod identifiers;
 mod limits;
@@ -47,6 +48,10 @@ pub use drain::{DrainError, DrainState};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
     PeerId, encode_forced_handover,
+};
+pub use forced_handover::{
+    APPROVAL_VIEW, ForceApproval, ForceData, ForceReport, ForceStatement, ForceSummary, LoggedReport,
+    ReportedBranch,
 };
 pub use genesis::{
     Genesis, GenesisApplication, GenesisValidator, MAX_BLOCK_BYTES, get_fault_bound, get_threshold,

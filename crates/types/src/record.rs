@@ -8,7 +8,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, Certificate, Epoch, EpochStart, FinalBlock, Hash, Height, SavedCertificate, Statement, View,
+    Block, Certificate, Epoch, EpochStart, FinalBlock, ForceApproval, ForceData, Hash, Height, LoggedReport,
+    SavedCertificate, Statement, View,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -41,8 +42,14 @@ pub enum Record {
     Final(FinalBlock),
     Saved(SavedCertificate),
     /// The entry into the epoch that follows the tip. Votes, proofs, pending blocks and the floor belong to one epoch, and
-    /// end here. `is_lost` and `is_copy` stay. For the present epoch or an earlier one, it only replaces a damaged copy.
+    /// end here. `is_copy` stays, and so does `is_lost` unless the tip lists the nonce of this log's report. For the present
+    /// epoch or an earlier one, it only replaces a damaged copy.
     EpochStart(Arc<EpochStart>),
+    /// The report for a forced handover, with its nonce. It turns a copy into a lost log, so that a later copy of this log
+    /// differs from it.
+    Report(Option<Hash>),
+    /// It follows a `Report`.
+    Approval(ForceApproval),
 }
 
 /// Everything that a restart needs from the log. It holds nothing at or below the view of `tip`.
@@ -60,11 +67,24 @@ pub struct DurableState {
     pub blocks: BTreeMap<Hash, Arc<Block>>,
     pub votes: BTreeSet<Vote>,
     pub proofs: BTreeMap<Statement, Certificate>,
+    pub report: Option<LoggedReport>,
 }
 
 impl DurableState {
     pub fn get_tip_height(&self) -> Height {
         self.tip.as_ref().map_or(Height::ZERO, |tip| tip.block.header.get_height())
+    }
+
+    /// The nonce of the report, if this is the log that recorded it, and it has lost no record since.
+    pub fn get_report_nonce(&self) -> Option<Hash> {
+        self.report?.nonce.filter(|_| !self.is_copy)
+    }
+
+    /// Whether the report precedes the tip. This log has then been in its epoch ever since before that epoch ended.
+    fn is_report_final(&self) -> bool {
+        self.get_report_nonce().zip(self.tip.as_ref()).is_some_and(|(nonce, tip)| {
+            ForceData::decode(&tip.block).is_some_and(|data| data.has_nonce(&nonce))
+        })
     }
 
     pub fn apply(&mut self, record: &Record) {
@@ -73,9 +93,19 @@ impl DurableState {
             Record::Vote(vote) => drop(self.votes.insert(*vote)),
             Record::Proof(proof) => drop(self.proofs.insert(proof.statement, proof.clone())),
             Record::Floor(view) => {
+                let nonce = self.get_report_nonce();
+                self.report.iter_mut().for_each(|report| report.nonce = nonce);
                 (self.floor, self.is_lost, self.is_copy) = (self.floor.max(*view), false, false)
             }
-            Record::StateLost => self.is_lost = true,
+            Record::StateLost => {
+                self.is_lost = true;
+                self.report.iter_mut().for_each(|report| report.nonce = None);
+            }
+            Record::Report(nonce) => {
+                self.is_lost |= std::mem::take(&mut self.is_copy);
+                self.report.get_or_insert_default().nonce = *nonce;
+            }
+            Record::Approval(approval) => self.report.get_or_insert_default().approval = Some(*approval),
             Record::Saved(saved) => self.saved = Some(saved.clone()),
             Record::Final(tip) if tip.block.header.get_height() > self.get_tip_height() => {
                 let header = &tip.block.header;
@@ -92,8 +122,9 @@ impl DurableState {
             Record::Final(_) => {}
             Record::EpochStart(start) if start.info.epoch <= self.epoch => {}
             Record::EpochStart(start) => {
+                self.is_lost &= !self.is_report_final();
                 (self.epoch, self.floor) = (start.info.epoch, View::ZERO);
-                (self.blocks, self.votes, self.proofs) = Default::default();
+                (self.blocks, self.votes, self.proofs, self.report) = Default::default();
             }
         }
     }

@@ -144,7 +144,7 @@ fn start_submission(change: &Arc<Change>, approval: Approval, data_directory: Pa
             match send_request(&data_directory, &request, APPROVAL_TIMEOUT)
                 .and_then(|reply| reply.map_err(anyhow::Error::msg))
             {
-                Ok(()) => return,
+                Ok(_) => return,
                 Err(error) => {
                     tracing::debug!("cannot submit an approval to {}: {error:#}", data_directory.display())
                 }

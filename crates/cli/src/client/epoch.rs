@@ -12,7 +12,10 @@ use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary, Region
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, GenesisCoverage};
 
-use super::arguments::ConnectionArguments;
+use super::{
+    arguments::ConnectionArguments,
+    force::{self, ForceCommand},
+};
 use crate::{
     exit::BadInput,
     output::{print_json, print_line},
@@ -29,6 +32,9 @@ pub enum EpochCommand {
     Approve(ApproveArguments),
     /// Show the epoch, the change in progress and whom it waits for, unverified.
     Status(StatusArguments),
+    /// End an epoch that more than f lost vote logs have halted, and resume the chain with the same validators.
+    #[command(subcommand)]
+    Force(ForceCommand),
 }
 
 #[derive(Args)]
@@ -86,6 +92,7 @@ pub async fn run_command(command: EpochCommand) -> anyhow::Result<()> {
     match command {
         EpochCommand::Propose(arguments) => propose_change(arguments).await,
         EpochCommand::Approve(arguments) => approve_change(arguments).await,
+        EpochCommand::Force(command) => force::run_command(command),
         EpochCommand::Status(StatusArguments { json, connection }) => {
             let status: CeremonyStatus =
                 connection.create_endpoints(Options::default())?.get_change_status().await?.value;

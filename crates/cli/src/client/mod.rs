@@ -4,6 +4,7 @@ mod arguments;
 mod compact_genesis;
 mod document;
 mod epoch;
+mod force;
 mod outcome;
 mod query;
 mod status;

@@ -12,6 +12,7 @@ mod disk_faults;
 mod drain;
 mod emulation;
 mod followers;
+mod forced_handover;
 mod hosts;
 mod keygen;
 mod lanes;

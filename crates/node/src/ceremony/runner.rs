@@ -17,6 +17,7 @@ use super::{
     files::CeremonyFiles,
     mailbox::{Mailbox, NodeCondition},
 };
+use crate::control::Reply;
 
 /// A start replays at most this many blocks, unless a change is in progress.
 const CHECKPOINT_BLOCK_COUNT: u64 = 256;
@@ -150,7 +151,11 @@ impl<'a> Runner<'a> {
         while self.ceremony.get_ready_height().is_none() || reader.get_epoch() <= epoch {
             let approval = mailbox.state.lock().approval.take();
             if let Some((approved, reply)) = approval {
-                let _ = reply.send(self.submit_approval(&approved).map_err(|error| format!("{error:#}")));
+                let _ = reply.send(
+                    self.submit_approval(&approved)
+                        .map(|()| Reply::Done)
+                        .map_err(|error| format!("{error:#}")),
+                );
             }
             match retry_until_success(mailbox, || self.read_next_block()) {
                 Some((header, system_data)) if header.get_epoch() == epoch => {

@@ -13,7 +13,7 @@ mod wire;
 
 pub use client::send_request;
 pub(crate) use server::{ControlCommand, ControlServer};
-pub use wire::{Request, Response};
+pub use wire::{ForceRequest, Reply, Request, Response};
 
 #[cfg(test)]
 mod tests {
@@ -42,7 +42,7 @@ mod tests {
         tokio::spawn(ControlServer::bind(original.path()).unwrap().serve_requests(sender));
         tokio::spawn(async move {
             while let Some(command) = commands.recv().await {
-                command.reply.send(Ok(())).unwrap();
+                command.reply.send(Ok(Reply::Done)).unwrap();
             }
         });
         assert_eq!(fs::metadata(&token_path).unwrap().permissions().mode() & 0o777, 0o600);
@@ -59,6 +59,6 @@ mod tests {
             assert!(error.contains(expected), "{error}");
         }
         tokens.write_file(original.path()).unwrap();
-        assert_eq!(request_undo(original.path()).await, Ok(Ok(())));
+        assert_eq!(request_undo(original.path()).await, Ok(Ok(Reply::Done)));
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_dkg::ApprovedChange;
-use tiercert_types::Hash;
+use tiercert_types::{ForceReport, ForceStatement, ForceSummary, Hash};
 
 /// The longest line that either side reads. The largest change has about 6 MB.
 pub const MAX_LINE_BYTES: u64 = 8 << 20;
@@ -17,10 +17,28 @@ pub enum Request {
     UndoDrain,
     /// Answered once the approval is stored.
     Approve(Box<ApprovedChange>),
+    Force(ForceRequest),
+}
+
+/// A step of a forced handover. It is answered once its records are synced.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ForceRequest {
+    Report,
+    Check(ForceStatement),
+    Approve(ForceStatement),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Done,
+    Report(Box<ForceReport>),
+    Summary(ForceSummary),
 }
 
 /// The error is a message for the operator.
-pub type Response = Result<(), String>;
+pub type Response = Result<Reply, String>;
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {

@@ -13,7 +13,9 @@ use tiercert_consensus::{
     Action, CLOCK_SKEW_MS, Event, Missing, ProposalError, ProposalPermit, RecoveryEvent, SharePermit,
     ValidBlock, Validation, VotePermit, Voter, find_parent,
 };
-use tiercert_types::{Block, DurableState, Epoch, Hash, Height, Record, Slot, Statement, View, VoteLogState};
+use tiercert_types::{
+    Block, DurableState, Epoch, ForceApproval, Hash, Height, Record, Slot, Statement, View, VoteLogState,
+};
 
 use self::{equivocation::Equivocation, pacemaker::Pacemaker};
 use crate::{
@@ -193,6 +195,24 @@ impl Agreement {
     /// Takes a verified signature of this validator on `statement`.
     pub fn handle_own_vote(&mut self, statement: Statement, chain: &mut Chain, log: &mut Log) {
         self.dispatch(Event::OwnVote(statement), chain, log);
+    }
+
+    pub fn handle_report(&mut self, nonce: Hash, chain: &mut Chain, log: &mut Log) {
+        self.dispatch(Event::Report(nonce), chain, log);
+        // Rule 5 now applies to a lost log too.
+        self.revision = 0;
+    }
+
+    pub fn handle_approval(
+        &mut self,
+        approval: ForceApproval,
+        block: Option<Arc<Block>>,
+        chain: &mut Chain,
+        log: &mut Log,
+    ) {
+        self.dispatch(Event::Approval(approval, block), chain, log);
+        // The block may have become final before it was held.
+        chain.refresh();
     }
 
     /// Rule 5, for a final block whose full certificate may not exist yet.

@@ -18,8 +18,9 @@ use tiercert_consensus::{
     BlockId, BlockTree, Missing, ProposalError, Verified, find_parent, get_pending_depth,
 };
 use tiercert_types::{
-    Bitmap, Block, BlockKind, Certificate, DurableState, EpochStart, FinalBlock, Hash, Header, Height,
-    Record, SavedCertificate, Statement, TransactionIndex, ValidatorIndex, View,
+    APPROVAL_VIEW, Bitmap, Block, BlockKind, Certificate, DurableState, EpochInfo, EpochStart, FinalBlock,
+    ForceData, Hash, Header, Height, Record, SavedCertificate, Statement, TransactionIndex, ValidatorIndex,
+    View,
 };
 
 pub use self::{
@@ -139,16 +140,18 @@ impl Chain {
         self.tip.as_ref()?.0.commitments.get_next_epoch_hash()
     }
 
-    /// Returns the start of the next epoch, if the tip commits to the ready change.
-    pub fn find_next_start(&self) -> Option<EpochStart> {
-        let next = self
-            .next_epoch
-            .as_ref()
-            .filter(|next| self.get_final_next_epoch_hash() == Some(next.get_hash()))?;
-        Some(EpochStart::new(next.get_info().clone(), &self.get_tip()?))
+    /// Returns the start of the epoch after `current`, if the tip commits to the ready change or is a forced last block.
+    pub fn find_next_start(&self, current: &EpochInfo) -> Option<EpochStart> {
+        let (hash, tip) = (self.get_final_next_epoch_hash()?, self.get_tip()?);
+        let info = match &self.next_epoch {
+            Some(next) if next.get_hash() == hash => next.get_info().clone(),
+            _ => Arc::new(ForceData::decode(&tip.block)?.build_next_epoch(current)),
+        };
+        (info.compute_hash() == hash).then(|| EpochStart::new(info, &tip))
     }
 
-    fn refresh(&mut self) {
+    /// Must follow each change of the proven blocks or the certificates in the tree.
+    pub fn refresh(&mut self) {
         self.revision += 1;
         if self.tree.get_latest_block().hash != self.latest.block.hash {
             self.latest = Parent::new(self.tree.get_latest_block(), &self.config);
@@ -323,6 +326,7 @@ impl Chain {
     /// The view whose roles carry the votes on `statement`.
     pub fn get_statement_view(&self, statement: &Statement) -> View {
         let header = match statement {
+            Statement::Close { view: APPROVAL_VIEW, .. } => None,
             Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
                 return *view;
             }
@@ -381,7 +385,7 @@ impl Chain {
     /// this validator holds the block, and no store vote exists yet.
     fn is_plausible(&self, statement: &Statement) -> bool {
         match *statement {
-            Statement::Commit { height, .. } => {
+            Statement::Commit { height, .. } | Statement::Close { view: APPROVAL_VIEW, height, .. } => {
                 self.get_windows().is_near_top_height(height) || self.is_known(statement)
             }
             Statement::Store { height } => height <= self.tree.get_final_height() + VIEW_WINDOW,

@@ -4,7 +4,7 @@
 //! commit quorum forms after any gap, and at the bottom, from where late votes then certify every ancestor.
 
 use tiercert_consensus::{BlockId, BlockTree};
-use tiercert_types::{Height, Statement, development::CombineMode};
+use tiercert_types::{APPROVAL_VIEW, Height, Statement, development::CombineMode};
 
 use crate::config::Config;
 
@@ -72,6 +72,7 @@ impl Windows<'_> {
     /// Whether votes on the uncertified `statement` are collected.
     pub(super) fn is_open(&self, statement: &Statement) -> bool {
         match *statement {
+            Statement::Close { view: APPROVAL_VIEW, .. } => true,
             Statement::Prepare { view, .. } | Statement::Skip { view } | Statement::Close { view, .. } => {
                 view.0.abs_diff(self.tree.get_view().0) <= VIEW_WINDOW
             }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tiercert_consensus::{BlockId, VotePermit};
-use tiercert_types::{Signature, Statement, ValidatorIndex, View};
+use tiercert_types::{APPROVAL_VIEW, Signature, Statement, ValidatorIndex, View};
 
 use super::{
     confirmation::send_confirmation,
@@ -39,6 +39,8 @@ fn is_useful(statement: &Statement, is_sent: bool, chain: &Chain) -> bool {
         Statement::Prepare { view, .. } | Statement::Skip { view } => {
             view > chain.get_tree().get_highest_view()
         }
+        // No rule permits it again, and its validator may still lack the blocks below.
+        Statement::Close { view: APPROVAL_VIEW, .. } => !chain.is_certified(statement),
         Statement::Close { .. } => chain.needs_votes(statement),
         _ if chain.is_certified(statement) => !is_sent,
         Statement::Commit { height, block_hash } => chain.needs_own_commit(BlockId { height, block_hash }),

@@ -16,7 +16,7 @@ pub struct HaltWarning {
 
 impl HaltWarning {
     pub fn poll(&mut self, recovery: &Recovery, has_progress: bool, context: &Context, timers: &mut Timers) {
-        if has_progress || recovery.can_resume() {
+        if recovery.get_report().is_none() && (has_progress || recovery.can_resume()) {
             self.due_at_us = None;
             return;
         }
@@ -26,11 +26,18 @@ impl HaltWarning {
         }
         self.due_at_us = Some(context.get_deadline_us(REPEAT_INTERVAL_US));
         let (threshold, fault_bound) = (context.config.threshold, context.config.get_fault_bound());
-        if recovery.is_log_lost() {
+        if let Some(report) = recovery.get_report() {
+            tracing::warn!(
+                has_approved = report.approval.is_some(),
+                "this validator has reported for a forced handover: it votes again once {threshold} operators have run \
+                 `tiercert epoch force approve`, or a change has ended the epoch"
+            );
+        } else if recovery.is_log_lost() {
             tracing::warn!(
                 "finality is halted, and the vote log is lost: this validator votes only after {threshold} others do. \
                  Start every other validator. If more than {fault_bound} show the vote_log `lost`, the chain resumes \
-                 only with the last data directories of some: see \"Resume a halted chain\" in docs/operations.md"
+                 only with the last data directories of some, or by `tiercert epoch force`: see \"Resume a halted chain\" \
+                 in docs/operations.md"
             );
         } else {
             tracing::warn!(

@@ -207,10 +207,10 @@ impl Supervisor {
         self.outputs.extend([
             Output::Append(Record::EpochStart(start.clone())),
             Output::Sync(previous.reserve_sync()),
-            Output::EpochEntered(start),
+            Output::EpochEntered(start.clone()),
         ]);
         match node {
-            Some(node) => self.validator = Some(previous.continue_in(self.info.clone(), node, now)),
+            Some(node) => self.validator = Some(previous.continue_in(start, node, now)),
             None => {
                 self.orphaned_transactions = previous.list_accepted_transactions();
                 self.outputs.push_back(Output::Peers(Vec::new()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tiercert_types::{ClientId, DurableState, EpochInfo, EpochStart, Transaction};
+use tiercert_types::{ClientId, DurableState, EpochStart, Record, Transaction};
 
 use super::Validator;
 use crate::{
@@ -16,7 +16,7 @@ impl Validator {
     /// Returns the start of the next epoch, once the last block of this one is synced with both certificates.
     pub(crate) fn find_next_start(&self) -> Option<EpochStart> {
         (self.log.get_synced_height() == self.chain.get_full_height())
-            .then(|| self.chain.find_next_start())?
+            .then(|| self.chain.find_next_start(&self.info))?
     }
 
     /// Returns the id of a sync that the caller passes to the driver.
@@ -29,9 +29,18 @@ impl Validator {
         self.transactions.list_accepted()
     }
 
-    /// Returns the instance of the epoch `info`, which [`Validator::find_next_start`] has named.
-    pub(crate) fn continue_in(self, info: Arc<EpochInfo>, node: NodeIdentity, now: Time) -> Self {
+    /// Returns the instance of the epoch that begins at the result of [`Validator::find_next_start`].
+    pub(crate) fn continue_in(self, start: Arc<EpochStart>, node: NodeIdentity, now: Time) -> Self {
         let recovery = self.agreement.get_voter().get_recovery();
+        let mut durable_state = DurableState {
+            is_lost: recovery.is_log_lost(),
+            is_copy: recovery.is_log_copy(),
+            epoch: self.config.epoch,
+            tip: self.chain.get_tip(),
+            report: recovery.get_report(),
+            ..DurableState::default()
+        };
+        durable_state.apply(&Record::EpochStart(start.clone()));
         let setup = Setup {
             chain: ChainIdentity {
                 chain_id: self.config.chain_id,
@@ -39,14 +48,8 @@ impl Validator {
                 initial_app_height: self.config.initial_app_height,
             },
             start: if self.freshness.is_own_nonce_final() { Start::FirstProcess } else { Start::Restart },
-            durable_state: DurableState {
-                is_lost: recovery.is_log_lost(),
-                is_copy: !recovery.can_resume(),
-                epoch: info.epoch,
-                tip: self.chain.get_tip(),
-                ..DurableState::default()
-            },
-            info,
+            durable_state,
+            info: start.info.clone(),
             epochs: self.verifier.get_epochs(),
             transaction_index: self.chain.share_transaction_index(),
             unindexed_heights: Vec::new(),

@@ -1,8 +1,10 @@
 //! Checks that an epoch ends with its last block, and passes the chain so far to the checker of the next epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tiercert_types::{Block, BlockKind, Hash, Header, Height, ValidatorIndex};
+use tiercert_types::{
+    Block, BlockKind, DurableState, Hash, Header, Height, Statement, ValidatorIndex, Vote, VoteKind,
+};
 
 use super::{Checker, Property};
 
@@ -12,6 +14,8 @@ pub(super) struct Boundaries {
     logged_at_us: BTreeMap<Hash, u64>,
     /// That time for the last block of the previous epoch. No earlier process can have voted in this epoch.
     pub previous_end_us: u64,
+    /// The validators whose running processes have logged a report for a forced handover.
+    pub reporters: BTreeSet<ValidatorIndex>,
 }
 
 impl Boundaries {
@@ -61,6 +65,28 @@ impl Checker {
             self.report(
                 Property::P1,
                 format!("{hash:?} is final at height {height}, after the last block of its epoch"),
+            );
+        }
+    }
+
+    /// After its report, a validator votes only by rule 5.
+    pub(super) fn check_reporter_vote(&mut self, voter: ValidatorIndex, vote: Vote) {
+        let is_final = matches!(vote.kind, VoteKind::Commit(hash) if self.final_hashes.values().any(|other| *other == hash));
+        if !is_final && !self.byzantine.contains(voter) {
+            self.report_rule(
+                Property::VotingRules,
+                format!("validator {voter} cast {vote:?} after its report"),
+            );
+        }
+    }
+
+    pub(super) fn check_approval(&mut self, voter: ValidatorIndex, log: &DurableState, statement: Statement) {
+        if log.report.and_then(|report| report.approval).map(|approval| approval.to_statement())
+            != Some(statement)
+        {
+            self.report_rule(
+                Property::VotingRules,
+                format!("validator {voter} sent {statement:?} before it was durable"),
             );
         }
     }

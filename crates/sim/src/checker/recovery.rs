@@ -145,6 +145,8 @@ impl Checker {
             self.now_us,
             process_start_us >= self.boundaries.previous_end_us,
         );
+        self.boundaries.reporters.remove(&index);
+        self.boundaries.reporters.extend(log.report.map(|_| index));
         let last_vote = self.decisions.range((index, View::ZERO)..=(index, View::MAX)).next_back();
         let last_voted_view = last_vote.map_or(View::ZERO, |((_, view), _)| *view);
         self.starts.insert(index, Start { last_voted_view, log: log.clone(), ..Start::default() });

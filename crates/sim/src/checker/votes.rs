@@ -3,8 +3,8 @@
 
 use tiercert_protocol::{Message, ShareRoute};
 use tiercert_types::{
-    Aggregate, Bitmap, FinalBlock, Hash, Height, Level, Record, Statement, ValidatorIndex, View, Vote,
-    VoteKind,
+    APPROVAL_VIEW, Aggregate, Bitmap, FinalBlock, Hash, Height, Level, Record, Statement, ValidatorIndex,
+    View, Vote, VoteKind,
 };
 
 use super::{Checker, Property, get_tip_view};
@@ -51,6 +51,10 @@ fn get_proved_view(disk: &Disk) -> View {
 impl Checker {
     pub fn check_record(&mut self, index: ValidatorIndex, record: &Record, wall_us: u64) {
         match record {
+            Record::Report(_) => _ = self.boundaries.reporters.insert(index),
+            Record::Vote(vote) if self.boundaries.reporters.contains(&index) => {
+                self.check_reporter_vote(index, *vote)
+            }
             Record::Floor(view) => self.check_floor(index, *view),
             Record::Proof(proof) => self.check_verified(index, proof.statement, &proof.aggregate),
             Record::Vote(Vote { kind: VoteKind::Prepare(hash), .. }) => {
@@ -262,6 +266,9 @@ impl Checker {
             Statement::Commit { block_hash, .. } => {
                 let view = self.blocks.get(&block_hash).map_or(View::MAX, |block| block.header.get_view());
                 Vote { view, kind: VoteKind::Commit(block_hash) }
+            }
+            Statement::Close { view: APPROVAL_VIEW, .. } => {
+                return self.check_approval(voter, state, statement);
             }
             Statement::Close { view, .. } => {
                 Vote { view, kind: VoteKind::Commit(self.find_prepared_hash(view).unwrap_or_default()) }

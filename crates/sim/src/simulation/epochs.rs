@@ -125,14 +125,31 @@ impl Simulation {
 
     /// Makes a change ready at the next block. `members` become the validators, in this order.
     pub fn start_change(&mut self, members: &[ProcessId], parameters: Parameters) {
-        assert!(!self.config.uses_bls, "only the mock scheme deals keys for later epochs");
         assert_eq!(self.epochs.len(), self.get_epoch() + 1, "the previous change is in progress");
+        members.iter().for_each(|&process| self.confirm_joiner(process));
+        self.add_epoch(members, parameters, Height(self.get_chain().len() as u64 + 1));
+    }
+
+    /// Replaces any change in progress by the epoch that follows a forced last block. No validator is told of it.
+    pub(super) fn add_forced_epoch(&mut self) {
+        let epoch_count = self.get_epoch() + 1;
+        if self.epochs.get(epoch_count).is_none_or(|next| next.ready_height != Height::MAX) {
+            self.epochs.truncate(epoch_count);
+            self.registry.write().schemes.truncate(epoch_count);
+            self.add_epoch(
+                &self.list_members(),
+                self.get_current().keys.info.parameters.clone(),
+                Height::MAX,
+            );
+        }
+    }
+
+    fn add_epoch(&mut self, members: &[ProcessId], parameters: Parameters, ready_height: Height) {
+        assert!(!self.config.uses_bls, "only the mock scheme deals keys for later epochs");
         let nodes = Vec::from_iter(members.iter().map(|&process| self.processes[process].node));
         let config = Config { seed: self.rng.random(), parameters, ..self.config.select_members(&nodes) };
         let keys = Keys::for_epoch(&config, self.genesis.chain_id, Epoch(self.epochs.len() as u64), &nodes);
         self.registry.write().schemes.push(keys.schemes.clone());
-        members.iter().for_each(|&process| self.confirm_joiner(process));
-        let ready_height = Height(self.get_chain().len() as u64 + 1);
         self.epochs
             .push(EpochState { ready_height, ..EpochState::new(&config, keys, nodes, self.rng.random()) });
     }

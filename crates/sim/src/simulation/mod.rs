@@ -3,6 +3,7 @@
 mod application;
 mod connections;
 mod epochs;
+mod force;
 mod hosts;
 mod outputs;
 mod packets;

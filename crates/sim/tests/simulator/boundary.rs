@@ -62,7 +62,7 @@ fn proposal_signature_is_valid_in_one_epoch() {
 }
 
 /// Runs until a block of a kind that `is_expected` accepts is proposed, and returns its header.
-fn wait_for_proposal(simulation: &mut Simulation, is_expected: fn(BlockKind) -> bool) -> Header {
+pub fn wait_for_proposal(simulation: &mut Simulation, is_expected: fn(BlockKind) -> bool) -> Header {
     let headers = record_messages(simulation, move |_, message| match message {
         Message::Stripes { proposal, .. } => {
             let kind = proposal.header.open_metadata(&proposal.metadata).ok()?.kind;

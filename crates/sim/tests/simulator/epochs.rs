@@ -1,5 +1,7 @@
 //! Changes of the validator set.
 
+use std::ops::Range;
+
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -20,7 +22,7 @@ fn start_with_joiners(validator_count: usize, joiner_count: usize) -> Result<Sim
     start_cluster(Config { regions, joiner_count, ..Config::new(0) })
 }
 
-fn wait_for_epoch(simulation: &mut Simulation, epoch: usize, timeout_us: u64) -> TestResult {
+pub fn wait_for_epoch(simulation: &mut Simulation, epoch: usize, timeout_us: u64) -> TestResult {
     simulation
         .wait_until("the next epoch begins", timeout_us, |simulation| simulation.get_epoch() == epoch)
         .map(drop)
@@ -254,15 +256,20 @@ fn run_random_changes(seed: u64) -> TestResult {
     simulation.finish()
 }
 
-/// `EPOCH_SEEDS=FIRST..END` selects other seeds.
-#[test]
-fn random_changes_keep_the_promises_under_faults() {
-    let range = std::env::var("EPOCH_SEEDS").unwrap_or("0..100".into());
-    let (first, end) = range.split_once("..").unwrap();
-    let failures = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed| {
-        let result =
-            std::panic::catch_unwind(|| run_random_changes(seed).map_err(|violation| violation.to_string()));
+/// `EPOCH_SEEDS=FIRST..END` selects other `seeds`.
+pub fn run_seeds(seeds: Range<u64>, run_seed: fn(u64) -> TestResult) {
+    let seeds = std::env::var("EPOCH_SEEDS").map_or(seeds, |range| {
+        let (first, end) = range.split_once("..").unwrap();
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let failures = Vec::from_iter(seeds.filter_map(|seed| {
+        let result = std::panic::catch_unwind(|| run_seed(seed).map_err(|violation| violation.to_string()));
         Some(format!("seed {seed}: {}", result.unwrap_or(Err("panic".into())).err()?))
     }));
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+}
+
+#[test]
+fn random_changes_keep_the_promises_under_faults() {
+    run_seeds(0..100, run_random_changes);
 }

@@ -1,4 +1,4 @@
-//! What a validator sends once its log is lost, and what too many lost logs cost.
+//! What a validator sends once its log is lost.
 
 use tiercert_protocol::{Message, RecoveryResponse};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Traffic};
@@ -88,17 +88,4 @@ fn start_without_the_disk_during_a_halt_does_not_outdate_its_log() -> TestResult
     simulation.wait_for_new_block(&all, Level::Saved, 60 * SECOND)?;
     assert_eq!(statements, []);
     Ok(())
-}
-
-/// A known issue beyond the fault bound: nothing tells which votes the two validators have sent.
-#[test]
-#[should_panic(expected = "finality does not resume")]
-fn more_than_f_lost_logs_do_not_halt_the_chain() {
-    let mut simulation = start_cluster(Config::new(4)).unwrap();
-    (0..2).for_each(|process| simulation.replace_disk(process, DiskFault::Empty));
-    (0..2).for_each(|process| simulation.start(process));
-    simulation.run_for(5 * SECOND).unwrap();
-    let height = simulation.get_height(2, Level::Preliminary);
-    simulation.run_for(60 * SECOND).unwrap();
-    assert!(simulation.get_height(2, Level::Preliminary) > height, "finality does not resume");
 }

@@ -19,6 +19,7 @@ mod failover;
 mod faulty_load;
 mod first_release;
 mod floods;
+mod forced_handover;
 mod history_peers;
 mod hostile_input;
 mod hosts;

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Like `cp -r`, it writes into the files that `destination` already has.
-fn copy_files(source: &Path, destination: &Path) {
+pub fn copy_files(source: &Path, destination: &Path) {
     fs::create_dir_all(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();

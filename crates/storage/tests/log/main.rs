@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod epochs;
 mod fixtures;
+mod forced_handover;
 mod foreign_files;
 mod impossible_values;
 mod operation;

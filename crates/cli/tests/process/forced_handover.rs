@@ -1,0 +1,79 @@
+//! The procedure of `docs/operations.md` after more than f validators have lost their disks.
+
+use std::fs;
+
+use tiercert_types::{ForceSummary, State, VoteLogState};
+
+use crate::support::{TestCluster, assert_retained, wait_for, wait_for_status};
+
+fn format_command(cluster: &TestCluster, arguments: &str, index: u32) -> String {
+    format!(
+        "epoch force {arguments} --config {}",
+        cluster.processes.get_layout().validators[&index].config.display()
+    )
+}
+
+fn format_proposal(cluster: &TestCluster, reporters: &[u32]) -> String {
+    let files = String::from_iter(reporters.iter().map(|index| format!(" report-{index}.json")));
+    format_command(cluster, &format!("propose --out statement.json{files}"), 9)
+}
+
+#[test]
+fn chain_resumes_with_every_saved_block_after_4_of_10_validators_lose_their_disks() {
+    let (mut cluster, all) = (TestCluster::start(10), Vec::from_iter(0..10));
+    let proofs = [0, 5].map(|index| cluster.save_transaction(index, "before the loss"));
+    let format_report = |cluster: &TestCluster, index| {
+        format_command(cluster, &format!("report --out report-{index}.json"), index)
+    };
+    cluster.workspace.spawn(&format_report(&cluster, 9)).assert_exit(1, "so it does not report");
+
+    cluster.processes.kill(&all[..4]);
+    for index in &all[..4] {
+        fs::remove_dir_all(&cluster.processes.get_layout().validators[index].data_dir).unwrap();
+    }
+    cluster.restart(&all[..4]);
+    // Validator 0 takes no part.
+    for &index in &all[1..] {
+        wait_for("the report", || {
+            let mut process = cluster.workspace.spawn(&format_report(&cluster, index));
+            wait_for("the exit of the command", || process.poll_exit()).success().then_some(())
+        });
+    }
+    cluster
+        .workspace
+        .spawn(&format_proposal(&cluster, &all[4..]))
+        .assert_exit(1, "6 reports, expected at least t = 7");
+    let text = cluster.workspace.run(&format_proposal(&cluster, &all[1..]));
+    assert!(
+        text.contains("Current logs: 6, validators [4, 5, 6, 7, 8, 9]")
+            && text.contains("forks the chain unless"),
+        "{text}"
+    );
+    let format_approval =
+        |cluster: &TestCluster, index| format_command(cluster, "approve statement.json", index);
+    cluster.workspace.spawn(&format_approval(&cluster, 0)).assert_exit(1, "has not reported");
+    let summary: ForceSummary =
+        serde_json::from_str(&cluster.workspace.run(&(format_approval(&cluster, 0) + " --dry-run --json")))
+            .unwrap();
+
+    all[1..7].iter().for_each(|&index| drop(cluster.workspace.run(&format_approval(&cluster, index))));
+    cluster.processes.kill(&all);
+    cluster.restart(&all);
+    wait_for_status(&cluster.get_api_url(7), |status| status.epoch == 0);
+    cluster.workspace.run(&format_approval(&cluster, 7));
+    for &index in &all {
+        let url = cluster.get_api_url(index);
+        wait_for_status(&url, |status| {
+            (status.epoch, status.state, status.vote_log) == (1, State::Ready, Some(VoteLogState::Confirmed))
+        });
+        proofs.iter().for_each(|proof| assert_retained(&url, proof));
+    }
+    // A client that has only the genesis verifies the chain across the handover.
+    let connection = format!("--genesis genesis.json --endpoint {}", cluster.get_api_url(0));
+    cluster.workspace.run(&format!("submit --text payment --level saved {connection}"));
+    let block_count = summary.height.0 + 2;
+    let text = cluster
+        .workspace
+        .run(&format!("watch --from-height 1 --count {block_count} --level saved --json {connection}"));
+    assert!(text.contains(&summary.block_hash.to_string()), "{text}");
+}
