@@ -1,20 +1,18 @@
-// The hashes and the signed message with which one epoch installs the next.
+// The hashes with which one epoch installs the next.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import {
   check,
-  computeBlockHash,
   computeMetadataHash,
   decodeHex,
   encodeInteger,
   encodeTagged,
-  normalizeAggregate,
   normalizeFinality,
   normalizeHash,
   normalizeHex,
 } from "./encoding.js";
-import type { EpochProof, ForcedHandover, RegularHandover } from "./types.js";
+import type { EpochProof, RegularHandover } from "./types.js";
 
 /** Returns `next_epoch_hash`. */
 export function computeEpochHash({
@@ -47,23 +45,6 @@ export function checkCommitment(
   );
 }
 
-export function encodeForceMessage(
-  chainId: Uint8Array,
-  proof: EpochProof,
-  { reports_hash }: ForcedHandover,
-): Uint8Array {
-  const { header } = proof.finality;
-  return encodeTagged(
-    "force",
-    chainId,
-    encodeInteger("epoch", header.epoch, 8),
-    encodeInteger("height", header.height, 8),
-    hexToBytes(computeBlockHash(header)),
-    computeEpochHash(proof),
-    decodeHex("reports_hash", reports_hash, 32),
-  );
-}
-
 /** Returns a copy of a verified `proof` with only the fields that verification reads, in lowercase hex. */
 export function normalizeEpochProof(proof: EpochProof): EpochProof {
   const { handover } = proof;
@@ -73,19 +54,10 @@ export function normalizeEpochProof(proof: EpochProof): EpochProof {
     vote_keys: proof.vote_keys.map((key) => normalizeHex("vote_keys", key)),
     validator_data_hash: normalizeHash("validator_data_hash", proof.validator_data_hash),
     finality: normalizeFinality(proof.finality),
-    handover:
-      handover.kind === "regular"
-        ? {
-            kind: "regular",
-            protocol_hash: normalizeHash("protocol_hash", handover.protocol_hash),
-            execution_hashes: handover.execution_hashes.map((hash) =>
-              normalizeHash("execution_hashes", hash),
-            ),
-          }
-        : {
-            kind: "forced",
-            reports_hash: normalizeHash("reports_hash", handover.reports_hash),
-            approvals: normalizeAggregate(handover.approvals),
-          },
+    handover: {
+      kind: "regular",
+      protocol_hash: normalizeHash("protocol_hash", handover.protocol_hash),
+      execution_hashes: handover.execution_hashes.map((hash) => normalizeHash("execution_hashes", hash)),
+    },
   };
 }

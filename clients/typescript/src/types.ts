@@ -68,13 +68,6 @@ export interface RegularHandover {
   execution_hashes: string[];
 }
 
-/** The signatures with which t operators have ended an epoch. */
-export interface ForcedHandover {
-  kind: "forced";
-  reports_hash: string;
-  approvals: Aggregate;
-}
-
 /** The keys of `epoch`. `finality` is that of the last block of the previous epoch. */
 export interface EpochProof {
   epoch: number;
@@ -82,7 +75,7 @@ export interface EpochProof {
   vote_keys: string[];
   validator_data_hash: string;
   finality: Finality;
-  handover: RegularHandover | ForcedHandover;
+  handover: RegularHandover;
 }
 
 export interface Transaction {

@@ -15,7 +15,7 @@ import {
   VerificationError,
 } from "./encoding.js";
 import { checkChainId, type GenesisCoverage } from "./genesis.js";
-import { checkCommitment, computeEpochHash, encodeForceMessage, normalizeEpochProof } from "./handover.js";
+import { checkCommitment, computeEpochHash, normalizeEpochProof } from "./handover.js";
 import { decodeKey, decodeSignature, type Equation, type PublicKey, verifyEquations } from "./pairing.js";
 import { checkExecution, checkResult, ExecutionFailedError, SUCCESS_CODE } from "./result.js";
 import type {
@@ -190,38 +190,10 @@ export class Verifier extends GroupVerifier {
     const finality = { ...proof.finality, saved: undefined };
     const previousEpoch = finality.header.epoch;
     check(epoch === previousEpoch + 1, `a block of epoch ${previousEpoch} can install only the next epoch`);
-    const previous = this.#getValidatorSet(previousEpoch);
-    let level: Level = "full";
-    if (handover?.kind === "regular") {
-      checkCommitment(proof, handover);
-    } else {
-      check(handover?.kind === "forced", "handover.kind must be regular or forced");
-      const message = encodeForceMessage(this.chainId, proof, handover);
-      checkClaims([
-        buildAggregateClaim("approvals", handover.approvals, message, previous, previous.threshold),
-      ]);
-      if (!decodeKey("group_key", proof.group_key).equals(previous.groupKey)) {
-        this.#checkKeyReplacement(previousEpoch);
-        // The previous group secret may be lost.
-        [finality.full, level] = [undefined, "preliminary"];
-      }
-    }
-    this.verifyFinality(finality, level);
+    check(handover?.kind === "regular", "handover.kind must be regular");
+    checkCommitment(proof, handover);
+    this.verifyFinality(finality, "full");
     this.#insertProof(normalizeEpochProof({ ...proof, finality }));
-  }
-
-  /**
-   * The vote keys of `epoch` alone may replace the group key only if the chain id or a full certificate covers them.
-   * Otherwise whoever supplies a compact genesis could forge level full.
-   */
-  #checkKeyReplacement(epoch: number): void {
-    const hasRegularHandover = this.#epochProofs
-      .slice(0, epoch)
-      .some(({ handover }) => handover.kind === "regular");
-    check(
-      this.genesisCoverage === "complete" || hasRegularHandover,
-      "a forced handover replaces the group key, which only the complete genesis can verify",
-    );
   }
 
   #insertProof(proof: EpochProof): void {

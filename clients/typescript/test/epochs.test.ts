@@ -26,7 +26,7 @@ interface EpochVectors {
   epochs: [EpochProof, EpochProof, EpochProof];
   finalities: Finality[];
   transactions: Transaction[][];
-  key_replacement: EpochProof;
+  conflicting_epoch: EpochProof;
   invalid_finalities: Record<string, Finality>;
   invalid_epochs: Record<string, EpochProof>;
 }
@@ -93,16 +93,11 @@ test("handovers are added in sequence, and never replaced", () => {
   const verifier = createVerifier(1);
   assert.throws(() => verifier.addEpoch(epochs[2]), /epoch 2 are unknown/);
   verifier.addEpoch(epochs[0]);
-  assert.throws(() => verifier.addEpoch(vectors.key_replacement), /another handover/);
+  assert.throws(() => verifier.addEpoch(vectors.conflicting_epoch), /another handover/);
   assert.deepEqual(verifier.getEpochProofs(), [epochs[0]]);
 });
 
-test("only checked vote keys can force a new group key", () => {
-  createVerifier(0).addEpoch(vectors.key_replacement);
-  assert.throws(
-    () => createVerifier(0, vectors.compact_genesis).addEpoch(vectors.key_replacement),
-    /complete genesis/,
-  );
+test("a compact genesis follows every handover", () => {
   assert.equal(createVerifier(3, vectors.compact_genesis).latestEpoch, 3);
 });
 

@@ -36,10 +36,6 @@ pub enum VerifyError {
     NonConsecutiveEpoch { epoch: u64, header_epoch: u64 },
     #[error("the metadata_hash of the last block does not commit to the next epoch")]
     UncommittedEpoch,
-    #[error("the approvals of the forced handover are not the signatures of t validators")]
-    InvalidApprovals,
-    #[error("a forced handover replaces the group key, which only the complete genesis can verify")]
-    ReplacementRequiresCompleteGenesis,
     #[error("the next epoch has invalid keys: {0}")]
     InvalidEpochKeys(Error),
     #[error("another handover to epoch {0} has been verified: more than f validators are faulty")]

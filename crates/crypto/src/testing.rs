@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use blstrs::{G1Affine, Scalar};
 use tiercert_types::{
-    Aggregate, Bitmap, BitmapIndex, Block, BlockKind, Commitments, Epoch, EpochInfo, EpochStart, FinalBlock,
-    Finality, FullCertificate, Genesis, GenesisValidator, HandoverEvidence, Hash, Header, Height, Parameters,
-    SavedCertificate, Signature, Statement, Transaction, ValidatorIndex, encode_forced_handover,
-    get_threshold,
+    Aggregate, Bitmap, BitmapIndex, Block, BlockKind, Commitments, Epoch, EpochInfo, FinalBlock, Finality,
+    FullCertificate, Genesis, GenesisValidator, Hash, Header, Height, Parameters, SavedCertificate,
+    Signature, Statement, Transaction, ValidatorIndex, get_threshold,
 };
 
 use crate::{
@@ -193,23 +192,6 @@ impl TestChain {
     ) -> FinalBlock {
         let next_epoch_hash = next.get_epoch_info().compute_hash();
         self.build_block(parent, slot, transactions, BlockKind::Last { next_epoch_hash })
-    }
-
-    /// Ends this epoch at `last`, with the approvals of the first `approval_count` validators.
-    pub fn force_handover(&self, last: &FinalBlock, next: &Self, approval_count: usize) -> EpochStart {
-        let (info, reports_hash) = (next.get_epoch_info(), Hash::compute(&[b"reports"]));
-        let message = encode_forced_handover(
-            &self.genesis.chain_id,
-            &last.block.header,
-            &info.compute_hash(),
-            &reports_hash,
-        );
-        let approvals =
-            self.sign_point(hash_message(Domain::Vote, &message), ValidatorIndex::iter_all(approval_count));
-        EpochStart {
-            handover: HandoverEvidence::Forced { reports_hash, approvals },
-            ..EpochStart::new(info, last)
-        }
     }
 
     fn build_block(

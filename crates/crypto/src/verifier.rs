@@ -7,8 +7,8 @@ mod results;
 use blstrs::G2Affine;
 use parking_lot::Mutex;
 use tiercert_types::{
-    Aggregate, Bitmap, Epoch, Finality, Genesis, GenesisCoverage, Hash, Level, PublicKey, SavedCertificate,
-    Statement, TransactionProof, get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, Epoch, Finality, Genesis, Hash, Level, PublicKey, SavedCertificate, Statement,
+    TransactionProof, get_fault_bound, get_threshold, merkle,
 };
 
 use self::epochs::{EpochTable, KnownEpoch};
@@ -110,9 +110,6 @@ fn build_equation(
 /// The genesis is the root of trust: [`crate::verify_possession`] checks its vote keys once, when it is made.
 /// They are decoded on first use, so keep a verifier for repeated calls.
 pub struct Verifier {
-    chain_id: Hash,
-    /// False if the chain id does not cover the vote keys of the genesis.
-    are_root_keys_checked: bool,
     epochs: Mutex<EpochTable>,
 }
 
@@ -138,13 +135,9 @@ impl Verifier {
         }
         let vote_keys = validators.iter().map(|validator| validator.vote_key).collect();
         let keys = EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)?;
-        let coverage = genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
+        genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
         let epochs = Mutex::new(EpochTable::new(genesis.chain_id, Epoch::ZERO, 1, keys));
-        Ok(Self {
-            chain_id: genesis.chain_id,
-            are_root_keys_checked: coverage == GenesisCoverage::Complete,
-            epochs,
-        })
+        Ok(Self { epochs })
     }
 
     /// Whether all `claims` hold in epoch 0.

@@ -134,10 +134,8 @@ impl From<&Genesis> for EpochInfo {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum HandoverEvidence {
-    /// The other inputs of the block's `metadata_hash`.
+    /// The other inputs of the block's `metadata_hash`. A forced last block has them too.
     Regular { protocol_hash: Hash, execution_hashes: Vec<Hash> },
-    /// The signatures of t vote keys of the block's epoch on [`encode_forced_handover`].
-    Forced { reports_hash: Hash, approvals: Aggregate },
 }
 
 impl HandoverEvidence {
@@ -147,18 +145,6 @@ impl HandoverEvidence {
             execution_hashes: block.commitments.compute_execution_hashes(),
         }
     }
-}
-
-/// Returns the bytes with whose signatures t operators make `last_block` the end of its epoch.
-pub fn encode_forced_handover(
-    chain_id: &Hash,
-    last_block: &Header,
-    next_epoch_hash: &Hash,
-    reports_hash: &Hash,
-) -> Vec<u8> {
-    let numbers = [last_block.epoch, last_block.height].map(u64::to_be_bytes);
-    let hashes = [last_block.compute_hash().0, next_epoch_hash.0, reports_hash.0];
-    [b"tiercert/v1/force".as_slice(), &chain_id.0, numbers.as_flattened(), hashes.as_flattened()].concat()
 }
 
 /// What a client needs to follow one handover, not yet verified.
@@ -180,11 +166,9 @@ impl EpochProof {
         compute_epoch_hash(self.epoch, &self.group_key, self.vote_keys.iter(), &self.validator_data_hash)
     }
 
-    /// Whether the handover is regular, and the header of `finality` commits to this epoch.
+    /// Whether the header of `finality` commits to this epoch.
     pub fn is_committed_by_header(&self) -> bool {
-        let HandoverEvidence::Regular { protocol_hash, execution_hashes } = &self.handover else {
-            return false;
-        };
+        let HandoverEvidence::Regular { protocol_hash, execution_hashes } = &self.handover;
         compute_metadata_hash(protocol_hash, &self.compute_epoch_hash(), execution_hashes)
             == self.finality.header.metadata_hash
     }

@@ -47,7 +47,7 @@ pub use commitments::{
 pub use drain::{DrainError, DrainState};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
-    PeerId, encode_forced_handover,
+    PeerId,
 };
 pub use forced_handover::{
     APPROVAL_VIEW, ForceApproval, ForceData, ForceReport, ForceStatement, ForceSummary, LoggedReport,

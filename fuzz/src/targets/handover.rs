@@ -7,8 +7,7 @@ use super::Target;
 
 pub struct HandoverTarget {
     chain: TestChain,
-    /// A regular and a forced handover to the same epoch, at the same block.
-    proofs: [EpochProof; 2],
+    proof: EpochProof,
 }
 
 impl HandoverTarget {
@@ -16,15 +15,13 @@ impl HandoverTarget {
         let chain = TestChain::new(4, 1);
         let next = chain.create_successor(5);
         let block = chain.build_last_block(None, 1, &[], &next);
-        let forced = chain.force_handover(&block, &next, chain.genesis.threshold);
-        let starts = [EpochStart::new(next.get_epoch_info(), &block), forced];
-        Self { chain, proofs: starts.map(|start| start.to_proof()) }
+        Self { chain, proof: EpochStart::new(next.get_epoch_info(), &block).to_proof() }
     }
 }
 
 impl Target for HandoverTarget {
     fn create_seeds(&self) -> Vec<Vec<u8>> {
-        self.proofs.iter().map(|proof| serde_json::to_vec(proof).unwrap()).collect()
+        vec![serde_json::to_vec(&self.proof).unwrap()]
     }
 
     fn run_input(&self, input: &[u8]) -> bool {
@@ -36,7 +33,7 @@ impl Target for HandoverTarget {
         let get_claim = |proof: &EpochProof| {
             (proof.epoch, proof.group_key, proof.vote_keys.clone(), proof.finality.header.clone())
         };
-        assert!(installed.iter().all(|proof| get_claim(proof) == get_claim(&self.proofs[0])));
+        assert!(installed.iter().all(|proof| get_claim(proof) == get_claim(&self.proof)));
         is_accepted
     }
 }

@@ -100,33 +100,29 @@ pub fn build_chain(block_count: Height) -> Arc<MockChain> {
     MockChain::new(TestChain::new(4, 1), (1..=block_count).map(build_content))
 }
 
-/// Returns a chain of four epochs with three blocks each. Epoch 1 grows the set from 4 to 7, a forced handover starts
-/// epoch 2, and epoch 3 has a new group key. Block `h` holds `build_transaction(h, 0)`. The saved certificate of an
+/// Returns a chain of four epochs with three blocks each. Epoch 1 grows the set from 4 to 7, epoch 2 keeps
+/// all keys, and epoch 3 has a new group key. Block `h` holds `build_transaction(h, 0)`. The saved certificate of an
 /// epoch's last block is of the next epoch.
 pub fn build_epoch_chain() -> Arc<MockChain> {
-    const FORCED_EPOCH: Epoch = Epoch(2);
     let mut first = TestChain::new(4, 1);
     first.edit_genesis(|genesis| genesis.genesis_time_ms = GENESIS_TIME_MS);
     let grown = first.create_successor(7);
-    let mut forced = grown.clone();
-    forced.epoch = FORCED_EPOCH;
-    let key_sets = [&first, &grown, &forced, &forced.create_successor_with_new_key(4)];
+    let mut unchanged = grown.clone();
+    unchanged.epoch = Epoch(2);
+    let key_sets = [&first, &grown, &unchanged, &unchanged.create_successor_with_new_key(4)];
     let mut chain =
         MockChain { keys: first.clone(), epochs: Vec::new(), results: Vec::new(), blocks: Vec::new() };
     for height in 1..=12 {
         let (keys, transactions) = (key_sets[(height as usize - 1) / 3], [build_transaction(height, 0)]);
         let next = key_sets.get(height as usize / 3).filter(|next| next.epoch != keys.epoch);
         let parent = chain.blocks.last().map(|(block, _)| block);
-        let block = match next.filter(|next| next.epoch != FORCED_EPOCH) {
+        let block = match next {
             Some(next) => keys.build_last_block(parent, height, &transactions, next),
             None => keys.build_final_block(parent, height, &transactions),
         };
         let mut finality = keys.build_finality(&block);
         if let Some(&next) = next {
-            let start = match next.epoch {
-                FORCED_EPOCH => keys.force_handover(&block, next, keys.genesis.threshold),
-                _ => EpochStart::new(next.get_epoch_info(), &block),
-            };
+            let start = EpochStart::new(next.get_epoch_info(), &block);
             finality.saved = Some(next.certify_saved(finality.header.get_height()));
             chain.epochs.push(MockEpoch { keys: next.clone(), proof: start.to_proof() });
         }

@@ -3,12 +3,12 @@
 
 use serde_json::{Map, Value, json};
 use tiercert_client::{
-    CachingVerifier, Epoch, EpochProof, Finality, GroupVerifier, Hash, Header, Level, Verifier,
+    CachingVerifier, Epoch, EpochProof, Finality, GroupVerifier, Header, Level, Verifier,
     VerifyError::{self, *},
     testing::{MockChain, build_epoch_chain},
 };
 use tiercert_crypto::testing::TestChain;
-use tiercert_types::{Block, Commitments, EpochStart, HandoverEvidence, Height};
+use tiercert_types::{Block, Commitments, EpochStart, Height};
 
 use crate::assert_fixture;
 
@@ -77,11 +77,6 @@ fn list_invalid_epochs(chain: &MockChain) -> Vec<Case<EpochProof>> {
     let (keys, next) = (&chain.keys, &chain.epochs[0].keys);
     let mut dealer = keys.clone();
     dealer.vote_secrets.clone_from(&next.vote_secrets);
-    let block = keys.build_final_block(None, 1, &[]);
-    let use_commit_votes = |proof: &mut EpochProof| {
-        let approvals = proof.finality.preliminary.clone();
-        proof.handover = HandoverEvidence::Forced { reports_hash: Hash::default(), approvals };
-    };
     let cases = [
         ("vote_keys_changed", edit_proof(1, &|proof| proof.vote_keys.swap(0, 1)), UncommittedEpoch),
         ("group_key_changed", edit_proof(1, &|proof| proof.group_key = proof.vote_keys[0]), UncommittedEpoch),
@@ -102,25 +97,14 @@ fn list_invalid_epochs(chain: &MockChain) -> Vec<Case<EpochProof>> {
             build_handover(keys, &chain.epochs[1].keys),
             NonConsecutiveEpoch { epoch: 2, header_epoch: 0 },
         ),
-        ("forced_with_too_few_approvals", keys.force_handover(&block, next, 2).to_proof(), InvalidApprovals),
-        ("forced_vote_keys_changed", edit_proof(2, &|proof| proof.vote_keys.swap(0, 1)), InvalidApprovals),
-        (
-            "forced_block_changed",
-            edit_proof(2, &|proof| proof.finality = chain.get_finality(5, Level::Full)),
-            InvalidApprovals,
-        ),
-        ("forced_by_commit_votes", edit_proof(2, &use_commit_votes), InvalidApprovals),
     ];
     cases.map(|(name, value, error)| Case { name, value, error }).into()
 }
 
-/// Another epoch 1, which a forced handover gives a new group key.
-fn build_key_replacement(chain: &MockChain) -> EpochProof {
-    let (block, next) =
-        (chain.keys.build_final_block(None, 1, &[]), chain.keys.create_successor_with_new_key(4));
-    let mut proof = chain.keys.force_handover(&block, &next, 3).to_proof();
-    proof.finality.full = None;
-    proof
+/// Another valid handover to epoch 1.
+fn build_conflicting_epoch(chain: &MockChain) -> EpochProof {
+    let next = chain.keys.create_successor_with_new_key(4);
+    EpochStart::new(next.get_epoch_info(), &chain.keys.build_last_block(None, 1, &[], &next)).to_proof()
 }
 
 #[test]
@@ -135,7 +119,7 @@ fn the_published_vectors_are_these_cases() {
         "epochs": Vec::from_iter(chain.epochs.iter().map(|epoch| &epoch.proof)),
         "finalities": Vec::from_iter((1..=12).map(|height| chain.get_finality(height, Level::Saved))),
         "transactions": Vec::from_iter((1..=12).map(|height| chain.get_transactions(height))),
-        "key_replacement": build_key_replacement(&chain),
+        "conflicting_epoch": build_conflicting_epoch(&chain),
         "invalid_finalities": to_object(list_invalid_finalities(&chain), |value| json!(value)),
         "invalid_epochs": to_object(list_invalid_epochs(&chain), |value| json!(value)),
     });
@@ -182,17 +166,14 @@ fn handovers_are_added_in_sequence_and_never_replaced() {
     let verifier = create_verifier(&chain, 1);
     assert_eq!(verifier.add_epoch(&chain.epochs[2].proof), Err(UnknownEpoch(2)));
     assert_eq!(verifier.add_epoch(&chain.epochs[0].proof), Ok(()));
-    assert_eq!(verifier.add_epoch(&build_key_replacement(&chain)), Err(ConflictingEpoch(1)));
+    assert_eq!(verifier.add_epoch(&build_conflicting_epoch(&chain)), Err(ConflictingEpoch(1)));
     assert_eq!(verifier.get_epoch_proofs(Epoch(9)), [chain.epochs[0].proof.clone().into()]);
 }
 
 #[test]
-fn only_checked_vote_keys_can_force_a_new_group_key() {
+fn a_compact_genesis_follows_every_handover() {
     let chain = build_epoch_chain();
-    let replacement = build_key_replacement(&chain);
-    assert_eq!(create_verifier(&chain, 0).add_epoch(&replacement), Ok(()));
     let verifier = Verifier::new(&chain.keys.genesis.to_compact()).unwrap();
-    assert_eq!(verifier.add_epoch(&replacement), Err(ReplacementRequiresCompleteGenesis));
     chain.epochs.iter().for_each(|epoch| verifier.add_epoch(&epoch.proof).unwrap());
 }
 

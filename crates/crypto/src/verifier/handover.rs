@@ -3,27 +3,10 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tiercert_types::{
-    Aggregate, Epoch, EpochProof, EpochStart, HandoverEvidence, Hash, Level, encode_forced_handover,
-};
+use tiercert_types::{Epoch, EpochProof, EpochStart, Hash, Level};
 
-use super::{Verifier, check_quorum, epochs::EpochTable};
-use crate::{
-    Error, VerifyError,
-    curve::{decode_key, decode_signature},
-    epoch_keys::EpochKeys,
-    equation::verify_equations,
-    message::{Domain, hash_message},
-};
-
-fn verify_approvals(keys: &EpochKeys, message: &[u8], approvals: &Aggregate) -> Result<(), VerifyError> {
-    let has_quorum = check_quorum(keys, Level::Preliminary, &approvals.signers).is_ok();
-    let equation = decode_signature(&approvals.signature).and_then(|signature| {
-        keys.build_vote_equation(&approvals.signers, hash_message(Domain::Vote, message), signature)
-    });
-    let is_valid = has_quorum && equation.is_some_and(|equation| verify_equations(&[equation]));
-    is_valid.then_some(()).ok_or(VerifyError::InvalidApprovals)
-}
+use super::{Verifier, epochs::EpochTable};
+use crate::{Error, VerifyError, epoch_keys::EpochKeys};
 
 impl Verifier {
     /// Creates a verifier that trusts `start`, and knows no earlier epoch.
@@ -31,7 +14,7 @@ impl Verifier {
         let EpochProof { epoch, group_key, vote_keys, .. } = start.to_proof();
         let keys = EpochKeys::new(chain_id, epoch, &group_key, vote_keys)?;
         let epochs = Mutex::new(EpochTable::new(chain_id, epoch, start.get_first_height().0, keys));
-        Ok(Self { chain_id, are_root_keys_checked: true, epochs })
+        Ok(Self { epochs })
     }
 
     pub fn get_latest_epoch(&self) -> Epoch {
@@ -53,34 +36,12 @@ impl Verifier {
                 header_epoch: header.epoch,
             });
         }
-        let previous_keys = self.get_epoch(header.get_epoch())?.keys;
+        if !proof.is_committed_by_header() {
+            return Err(VerifyError::UncommittedEpoch);
+        }
         let mut verified_proof = proof.clone();
         verified_proof.finality.saved = None;
-        let mut level = Level::Full;
-        match &proof.handover {
-            HandoverEvidence::Regular { .. } if proof.is_committed_by_header() => {}
-            HandoverEvidence::Regular { .. } => return Err(VerifyError::UncommittedEpoch),
-            HandoverEvidence::Forced { reports_hash, approvals } => {
-                let message =
-                    encode_forced_handover(&self.chain_id, header, &proof.compute_epoch_hash(), reports_hash);
-                verify_approvals(&previous_keys, &message, approvals)?;
-                if decode_key(&proof.group_key) != Some(previous_keys.group_key) {
-                    self.check_key_replacement(header.get_epoch())?;
-                    // The previous group secret may be lost.
-                    (verified_proof.finality.full, level) = (None, Level::Preliminary);
-                }
-            }
-        }
-        self.verify_finality(&verified_proof.finality, level)?;
+        self.verify_finality(&verified_proof.finality, Level::Full)?;
         self.epochs.lock().insert_proof(verified_proof)
-    }
-
-    /// The vote keys of `epoch` alone may replace the group key only if the chain id or a full certificate covers them.
-    /// Otherwise whoever supplies a compact genesis could forge level full.
-    fn check_key_replacement(&self, epoch: Epoch) -> Result<(), VerifyError> {
-        let is_regular = |proof: &Arc<EpochProof>| matches!(proof.handover, HandoverEvidence::Regular { .. });
-        let is_covered =
-            self.are_root_keys_checked || self.epochs.lock().get_proofs(epoch).iter().any(is_regular);
-        is_covered.then_some(()).ok_or(VerifyError::ReplacementRequiresCompleteGenesis)
     }
 }
