@@ -23,6 +23,8 @@ Passing the epoch through all of those files would make every bitmap name its se
 A prepared child of the root counts as evidence that the root is recent. A closing block must not: t old validators that lag can prepare
 one while the new set finalizes blocks. This was found by reading, and has no test of its own.
 
+[A later review](handover-review.md) checked these rules, and added a model.
+
 ## Measured
 
 In the simulator, with delays of 20, 80 and 150 ms, one seed, and every index changed:
@@ -43,6 +45,4 @@ These runs precede the commit gate. They charge no time for CPU work or connecti
 
 ## Open
 
-- The exhaustive models do not cover the handover or the skipped survey, and those rules have no mutants.
-- Close votes bypass the commit gate and the proposer's confirmation. So over one-way links, P5 is not shown for a last block that only close votes finalize.
 - A new instance opens its connections only at the entry, and starts with new timing samples and a small block size.

@@ -2,6 +2,7 @@
 # Shows that the simulator can fail. Applies each defect of mutants.tsv (or only those named as arguments) to a
 # copy of the sources, and requires that some random seed violates the named property. Where the table also names
 # a promise, some seed must break that with the checks of the rules turned off. Rows of one name form one defect.
+# The random seeds have one epoch, so a defect of the handover names the tests that must fail instead.
 # FAILURE_COUNT above 1 continues each search to that many failing seeds, which estimates their rate.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -21,6 +22,13 @@ find_violation() {
   echo "                 $(tail -n 1 <<<"$output" | cut -d : -f 1)"
 }
 
+# Prints the first test of the target $1 that matches the filter $2 and fails.
+find_failed_test() {
+  local output
+  output=$(cd "$copy" && cargo test --target-dir target --workspace --test "$1" -- --test-threads "$thread_count" "$2" 2>&1 || true)
+  grep -m1 -E '^test .* FAILED$' <<<"$output" || { echo "SURVIVED: $(tail -n 2 <<<"$output")" && return 1; }
+}
+
 rm -rf "$copy/crates"
 mkdir -p "$copy"
 cp -r Cargo.toml Cargo.lock crates "$copy"
@@ -35,7 +43,10 @@ while IFS=$'\t' read -r name property promise; do
     edited_files+=("$file")
   done < <(grep "^$name"$'\t' "$table")
   echo "$name"
-  if (cd "$copy" && cargo build --quiet --profile simulation -p tiercert-sim --target-dir target); then
+  if read -r kind target filter <<<"$property" && [[ $kind == test ]]; then
+    printf '  '
+    find_failed_test "$target" "$filter" || status=1
+  elif (cd "$copy" && cargo build --quiet --profile simulation -p tiercert-sim --target-dir target); then
     printf '  all checks:    '
     find_violation "$property" || status=1
     if [[ $promise != - ]]; then

@@ -9,7 +9,7 @@ use tiercert_sim::{
     SECOND,
     campaign::{Options, run_seeds},
     comparison,
-    model::{ChainModel, ConformanceModel, Outcome, ScheduleModel, WindowModel, check_model},
+    model::{ChainModel, ConformanceModel, HandoverModel, Outcome, ScheduleModel, WindowModel, check_model},
 };
 
 /// Verifies the tiercert protocol.
@@ -52,6 +52,8 @@ enum Command {
 enum OtherModel {
     /// Search any number of views, disk faults and restarts for two conflicting quorums in a view.
     Window(WindowModel),
+    /// Visit every state of a regular or forced handover between two sets of four validators, within the given bounds.
+    Handover(HandoverModel),
     /// Compare every decision of the real voter with that of the models.
     Conformance(ConformanceModel),
     /// Search all choices of faulty proposers for too many views without a final block.
@@ -106,6 +108,7 @@ fn main() -> ExitCode {
         Command::Model { chain_model, other_model } => print_outcome(match other_model {
             None => check_model(chain_model, arguments.threads.into()),
             Some(OtherModel::Window(model)) => check_model(model, arguments.threads.into()),
+            Some(OtherModel::Handover(model)) => check_model(model, arguments.threads.into()),
             Some(OtherModel::Schedule(model)) => check_model(model, arguments.threads.into()),
             Some(OtherModel::Conformance(model)) => check_model(model, arguments.threads.into()),
         }),

@@ -4,8 +4,8 @@ use std::{collections::HashSet, fmt::Debug, fs, path::Path};
 
 use stateright::Model;
 use tiercert_sim::model::{
-    AGREEMENT, CONFORMANCE, ChainModel, Conflict, ConformanceModel, DEADLOCK_FREEDOM, NO_CONFLICT, Outcome,
-    PROGRESS, ScheduleModel, Weakening, WindowModel, check_model,
+    AGREEMENT, CONFORMANCE, ChainModel, Conflict, ConformanceModel, DEADLOCK_FREEDOM, HandoverModel,
+    NO_CONFLICT, Outcome, PROGRESS, ScheduleModel, Weakening, WindowModel, check_model,
 };
 
 const BYZANTINE: ChainModel = ChainModel {
@@ -44,7 +44,30 @@ const EMPTY_DISKS: WindowModel =
 const TWO_FAULTY: WindowModel =
     WindowModel { validators: 7, views_below: 2, fixed_window: true, deadlock: false, ..DISK_FAULTS };
 
-const VOTER: ConformanceModel = ConformanceModel { views: 3, weakening: None };
+const VOTER: ConformanceModel = ConformanceModel { views: 3, handover: false, weakening: None };
+const HANDOVER_VOTER: ConformanceModel = ConformanceModel { handover: true, ..VOTER };
+
+const CLOSING: HandoverModel = HandoverModel {
+    stayers: 3,
+    byzantine: true,
+    views: 2,
+    block_view: None,
+    new_views: 1,
+    restarts: 0,
+    disk_faults: 0,
+    forced: false,
+    weakening: None,
+};
+const LOSS_AT_ENTRY: HandoverModel = HandoverModel { views: 1, disk_faults: 1, ..CLOSING };
+const ROLLBACKS_AT_ENTRY: HandoverModel =
+    HandoverModel { stayers: 4, byzantine: false, disk_faults: 2, ..LOSS_AT_ENTRY };
+const FLOOR_AFTER_END: HandoverModel =
+    HandoverModel { stayers: 1, views: 4, block_view: Some(1), ..LOSS_AT_ENTRY };
+const FLOOR_BEFORE_END: HandoverModel = HandoverModel { block_view: Some(4), ..FLOOR_AFTER_END };
+const FORCED: HandoverModel = HandoverModel { new_views: 0, forced: true, ..CLOSING };
+const FORCED_WITH_LOSS: HandoverModel = HandoverModel { forced: true, ..LOSS_AT_ENTRY };
+const FORCED_WITH_ROLLBACKS: HandoverModel =
+    HandoverModel { new_views: 0, forced: true, ..ROLLBACKS_AT_ENTRY };
 
 /// Returns the violated invariant. A search without one must have no coverage gap.
 fn get_violation(outcome: Outcome) -> Option<&'static str> {
@@ -78,6 +101,12 @@ test_searches! {
     rules_hold_with_two_of_seven_faulty_at_a_time: TWO_FAULTY,
         WindowModel { validators: 7, byzantine: 1, restarts: 1, deadlock: false, ..DISK_FAULTS };
     real_voter_makes_the_decisions_of_the_model: VOTER;
+    real_voter_makes_the_decisions_of_the_model_at_a_handover: HANDOVER_VOTER;
+    handover_holds_with_a_byzantine_validator_in_each_set:
+        CLOSING, HandoverModel { stayers: 0, ..CLOSING }, HandoverModel { restarts: 1, ..CLOSING };
+    entry_holds_with_disk_faults: LOSS_AT_ENTRY, ROLLBACKS_AT_ENTRY;
+    floor_of_the_old_epoch_confirms_no_log_that_lacks_votes_of_the_new_one: FLOOR_AFTER_END, FLOOR_BEFORE_END;
+    forced_handover_holds_with_f_plus_1_current_reporters: FORCED, FORCED_WITH_LOSS, FORCED_WITH_ROLLBACKS;
 }
 
 /// Each entry weakens a search that a test above shows to be free of violations.
@@ -120,6 +149,26 @@ test_weakenings! {
     real_voter_does_not_confirm_a_log_on_resuming: ConfirmOnResume, VOTER, CONFORMANCE;
     real_voter_does_not_resume_a_copy: ResumeCopy, VOTER, CONFORMANCE;
     real_floor_is_not_permanent: PermanentFloor, VOTER, CONFORMANCE;
+
+    commit_votes_for_closing_blocks_break_p1: CommitClosingBlocks, CLOSING, AGREEMENT;
+    entry_on_a_prepare_proof_breaks_p1: EnterOnPrepareProof, CLOSING, AGREEMENT;
+    floor_after_the_last_block_breaks_p1: FloorAfterLastBlock, FLOOR_AFTER_END, AGREEMENT;
+    entry_that_clears_a_loss_breaks_p1: EntryClearsLoss, LOSS_AT_ENTRY, AGREEMENT;
+    entry_without_a_survey_or_a_nonce_breaks_p1: EntryWithoutSurvey, ROLLBACKS_AT_ENTRY, AGREEMENT;
+    nonce_after_the_last_block_breaks_p1: NonceAfterLastBlock, LOSS_AT_ENTRY, AGREEMENT;
+    answers_of_the_other_epoch_break_p1: AnswersOfOtherEpoch, FLOOR_BEFORE_END, AGREEMENT;
+    f_current_reporters_break_p1: FewerCurrentLogs, FORCED_WITH_LOSS, AGREEMENT;
+    vote_after_a_report_breaks_p1: VoteAfterReport, FORCED, AGREEMENT;
+    undetected_rollback_of_a_current_reporter_breaks_p1: RollbackAfterReport, FORCED_WITH_ROLLBACKS, AGREEMENT;
+    statement_below_the_highest_report_breaks_p1: ForceLowerBlock, FORCED, AGREEMENT;
+    second_approval_breaks_p1: ApproveTwice, FORCED, AGREEMENT;
+    approval_by_a_commit_vote_breaks_p1: ApproveByCommitVote, FORCED, AGREEMENT;
+    nonce_in_a_copied_log_breaks_p1: NonceOfCopy, FORCED_WITH_LOSS, AGREEMENT;
+
+    real_voter_records_no_floor_after_a_last_block: FloorAfterLastBlock, HANDOVER_VOTER, CONFORMANCE;
+    real_entry_keeps_a_loss: EntryClearsLoss, HANDOVER_VOTER, CONFORMANCE;
+    real_entry_needs_a_survey_or_a_nonce: EntryWithoutSurvey, HANDOVER_VOTER, CONFORMANCE;
+    real_voter_does_not_vote_after_its_report: VoteAfterReport, HANDOVER_VOTER, CONFORMANCE;
 }
 
 #[test]

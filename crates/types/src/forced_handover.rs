@@ -67,7 +67,7 @@ impl ReportedBranch {
 }
 
 /// One validator's part of a statement.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ForceReport {
     pub chain_id: Hash,

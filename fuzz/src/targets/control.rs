@@ -5,9 +5,9 @@
 mod wire;
 
 use tiercert_dkg::{ApprovedChange, testing::Cluster};
-use tiercert_types::{ByteArray, Hash};
+use tiercert_types::{ByteArray, ForceReport, ForceStatement, Hash};
 
-use self::wire::{MAX_LINE_BYTES, Request, Response, decode_line, encode_line};
+use self::wire::{ForceRequest, MAX_LINE_BYTES, Reply, Request, Response, decode_line, encode_line};
 use super::Target;
 
 const TOKEN: Hash = ByteArray([7; 32]);
@@ -31,8 +31,14 @@ impl Target for ControlTarget {
         let change = cluster.create_change(1..5);
         let (current, secret) = (cluster.ceremony.get_current_epoch(), &cluster.nodes[0].vote_secret);
         let approved = ApprovedChange::sign(change, &cluster.genesis, current, secret).unwrap();
-        let requests = [Request::Drain, Request::UndoDrain, Request::Approve(approved.into())];
-        let responses: [Response; 2] = [Ok(()), Err("a\nb".into())];
+        let statement = ForceStatement { reports: vec![ForceReport::default()] };
+        let requests = [
+            Request::Drain,
+            Request::UndoDrain,
+            Request::Approve(approved.into()),
+            Request::Force(ForceRequest::Approve(statement)),
+        ];
+        let responses: [Response; 2] = [Ok(Reply::Done), Err("a\nb".into())];
         let lines = requests.map(|request| encode_line(TOKEN, request)).into_iter();
         lines.chain(responses.map(|response| encode_line(TOKEN, response))).map(String::into_bytes).collect()
     }

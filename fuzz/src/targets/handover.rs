@@ -1,7 +1,10 @@
-//! Epoch proofs in JSON. A verifier must install only the real successor of an epoch.
+//! Epoch proofs in JSON, and the system data of a forced last block. A verifier must install only the real successor of an
+//! epoch, and that data must not change a key.
 
 use tiercert_crypto::{Verifier, testing::TestChain};
-use tiercert_types::{Epoch, EpochProof, EpochStart};
+use tiercert_types::{
+    Block, BlockKind, Commitments, Epoch, EpochProof, EpochStart, ForceData, ForceReport, Header,
+};
 
 use super::Target;
 
@@ -17,15 +20,33 @@ impl HandoverTarget {
         let block = chain.build_last_block(None, 1, &[], &next);
         Self { chain, proof: EpochStart::new(next.get_epoch_info(), &block).to_proof() }
     }
+
+    fn check_system_data(&self, input: &[u8]) -> bool {
+        let metadata = Commitments::new(BlockKind::Regular, input).encode_metadata(&());
+        let block = Block::seal_with_ids(Header::default(), metadata, [], input);
+        let Some(data) = ForceData::decode(&block) else { return false };
+        let current = self.chain.get_epoch_info();
+        let next = data.build_next_epoch(&current);
+        assert!(
+            next.members
+                .iter()
+                .map(|member| member.vote_key)
+                .eq(current.members.iter().map(|member| member.vote_key))
+        );
+        true
+    }
 }
 
 impl Target for HandoverTarget {
     fn create_seeds(&self) -> Vec<Vec<u8>> {
-        vec![serde_json::to_vec(&self.proof).unwrap()]
+        let data = ForceData::new(&[ForceReport::default()], &self.chain.get_epoch_info());
+        vec![serde_json::to_vec(&self.proof).unwrap(), data.encode()]
     }
 
     fn run_input(&self, input: &[u8]) -> bool {
-        let Ok(proof) = serde_json::from_slice::<EpochProof>(input) else { return false };
+        let Ok(proof) = serde_json::from_slice::<EpochProof>(input) else {
+            return self.check_system_data(input);
+        };
         let verifier = Verifier::new(&self.chain.genesis).unwrap();
         let is_accepted = verifier.add_epoch(&proof).is_ok();
         let installed = verifier.get_epoch_proofs(Epoch(u64::MAX));

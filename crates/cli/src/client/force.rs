@@ -21,6 +21,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 const ASSUMPTIONS: &str = "\
 A forced handover forks the chain unless all of this holds:
   - At least f+1 reporters are correct, and their vote logs hold every vote that they have sent.
+  - None of those is later rolled back to before its report without detecting it.
   - No correct operator approves two statements for one epoch.
   - At most f validators are Byzantine or have had a rollback that they did not detect.";
 

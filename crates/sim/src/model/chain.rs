@@ -355,11 +355,7 @@ impl Model for ChainModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(AGREEMENT, |_, state: &State| {
-                let iter_final = || {
-                    let certificates = state.certificates.iter();
-                    certificates
-                        .filter_map(|vote| if let Vote::Commit(block) = vote { Some(block) } else { None })
-                };
+                let iter_final = || state.certificates.iter_committed();
                 iter_final().zip(iter_final().skip(1)).all(|(lower, higher)| lower.is_prefix_of(higher))
             }),
             Property::always(DEADLOCK_FREEDOM, |model: &Self, state| {

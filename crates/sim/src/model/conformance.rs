@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    hash::{Hash, Hasher},
+    hash::{self, Hasher},
     sync::Arc,
 };
 
@@ -15,18 +15,21 @@ use tiercert_consensus::{
     self as consensus, BlockId, BlockTree, Event, RecoveryEvent, SlotSchedule, Verified, Verify, Voter,
 };
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, DurableState, Epoch, Header, Height, Statement, TransactionIndex,
-    View,
+    Aggregate, Bitmap, Block, BlockKind, ByteArray, Certificate, Commitments, DurableState, Epoch, EpochInfo,
+    EpochStart, FinalBlock, ForceData, ForceReport, FullCertificate, Hash, Header, Height, Record, Statement,
+    TransactionIndex, View,
 };
 
 use super::{
-    replica::{Disk, Log, Path, Phase, Replica, Rules, Weakening},
+    replica::{Disk, Entry, Log, Path, Phase, Replica, Rules, Weakening},
     search::CONFORMANCE,
     votes::{Chain, Vote, VoteSet},
 };
 
 const THRESHOLD: usize = 3;
 const MAX_VIEW: u8 = 6;
+const NEXT_EPOCH_HASH: Hash = ByteArray([1; 32]);
+const NONCE: Hash = ByteArray([2; 32]);
 
 /// The parameters of one comparison.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -34,6 +37,9 @@ pub struct ConformanceModel {
     /// The number of views with a proof. Votes go one view further.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..i64::from(MAX_VIEW)))]
     pub views: u8,
+    /// Add last and closing blocks, reports, and entries into the next epoch.
+    #[arg(long)]
+    pub handover: bool,
     /// Relax one rule of the model, to see the difference.
     #[arg(long, value_enum)]
     pub weakening: Option<Weakening>,
@@ -56,36 +62,82 @@ pub enum Action {
     Finalize(Chain),
     /// The root advances to this block, which may confirm a resumed log.
     AdvanceRoot(Chain),
+    Report,
+    /// The next epoch has the same proofs, and starts at the genesis too.
+    Enter(Entry),
 }
 
 /// The real block for every [`Chain`].
 static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::LazyLock::new(|| {
-    let metadata = consensus::Metadata::for_genesis(4).encode(&Default::default());
-    let seal = |header| Arc::new(Block::seal(header, metadata.clone(), []));
-    let mut blocks = BTreeMap::from([(Chain::GENESIS, seal(Header::default()))]);
+    let mut blocks =
+        BTreeMap::from([(Chain::GENESIS, seal_block(Header::default(), BlockKind::Regular, &[]))]);
     for view in 1..=MAX_VIEW {
         for (chain, parent) in blocks.clone() {
-            for variant in [1, 2] {
+            for variant in [1, 2, Chain::LAST_VARIANT] {
                 let (height, view_number) = (parent.header.height + 1, u64::from(view));
                 let header = Header {
                     height,
                     view: view_number,
-                    slot: 2 * view_number + u64::from(variant),
+                    slot: 3 * view_number + u64::from(variant),
                     proposer: u32::from(view % 4),
                     parent_hash: parent.hash,
                     ..Header::default()
                 };
-                blocks.insert(chain.extend(view, variant), seal(header));
+                let kind = match (chain.find_last_block(), variant) {
+                    (Some(_), _) => BlockKind::Closing,
+                    (None, Chain::LAST_VARIANT) => BlockKind::Last { next_epoch_hash: NEXT_EPOCH_HASH },
+                    (None, _) => BlockKind::Regular,
+                };
+                blocks.insert(chain.extend(view, variant), seal_block(header, kind, &[]));
             }
         }
     }
     blocks
 });
 
+fn seal_block(header: Header, kind: BlockKind, system_data: &[u8]) -> Arc<Block> {
+    let metadata = consensus::Metadata::for_genesis(4).encode(&Commitments::new(kind, system_data));
+    Arc::new(Block::seal_with_ids(header, metadata, [], system_data))
+}
+
+/// Returns the last block from which `block` descends, if it is a closing block.
+fn find_closed_block(block: Chain) -> Option<Chain> {
+    block.find_last_block().filter(|&last| last != block)
+}
+
+/// Returns `log` after the end of its epoch. If `is_listed`, the last block lists [`NONCE`].
+fn enter_next_epoch(mut log: DurableState, is_listed: bool) -> DurableState {
+    let info = EpochInfo {
+        protocol_version: 0,
+        epoch: log.epoch + 1,
+        share_width: 1,
+        group_key: Default::default(),
+        parameters: Default::default(),
+        members: Vec::new(),
+    };
+    let reports = Vec::from_iter(is_listed.then(|| ForceReport { nonce: NONCE, ..ForceReport::default() }));
+    let kind = BlockKind::Last { next_epoch_hash: NEXT_EPOCH_HASH };
+    let preliminary = certify_statement(Statement::Skip { view: View::ZERO }).into_inner().aggregate;
+    let last = FinalBlock {
+        block: seal_block(Header::default(), kind, &ForceData::new(&reports, &info).encode()),
+        full: FullCertificate { contributors: preliminary.signers.clone(), signature: preliminary.signature },
+        preliminary,
+    };
+    let start = Arc::new(EpochStart::new(info.into(), &last));
+    log.tip = Some(last);
+    log.apply(&Record::EpochStart(start));
+    DurableState { tip: None, ..log }
+}
+
 fn get_statement(vote: Vote) -> Statement {
     let view = View(vote.get_view().into());
     match vote {
         Vote::Prepare(block) => Statement::Prepare { view, block_hash: BLOCKS[&block].hash },
+        Vote::Commit(block) if let Some(last) = find_closed_block(block) => Statement::Close {
+            view,
+            height: BLOCKS[&last].header.get_height(),
+            block_hash: BLOCKS[&last].hash,
+        },
         Vote::Commit(block) => BlockId::new(&BLOCKS[&block]).to_statement(),
         Vote::Skip(_) => Statement::Skip { view },
     }
@@ -144,8 +196,18 @@ impl Process {
 
     /// Completes every sync. Returns the permitted votes, each with whether it waited for a sync.
     fn handle_event(&mut self, event: Event) -> Vec<(Statement, bool)> {
-        let (is_synced, mut votes) = (event == Event::Synced, Vec::new());
-        for action in self.voter.handle(event, &mut self.tree) {
+        let is_synced = event == Event::Synced;
+        let actions = self.voter.handle(event, &mut self.tree);
+        self.execute_actions(actions, is_synced)
+    }
+
+    fn execute_actions(
+        &mut self,
+        actions: Vec<consensus::Action>,
+        is_synced: bool,
+    ) -> Vec<(Statement, bool)> {
+        let mut votes = Vec::new();
+        for action in actions {
             match action {
                 consensus::Action::Persist(records) => {
                     records.iter().for_each(|record| self.log.apply(record));
@@ -165,13 +227,13 @@ impl Process {
                 let order = tiercert_types::ValidatorIndex::iter_all(4).collect();
                 let validation = consensus::Validation {
                     epoch: Epoch::ZERO,
-                    next_epoch_hash: None,
+                    next_epoch_hash: Some(NEXT_EPOCH_HASH),
                     slots: SlotSchedule { origin_ms: 0, interval_ms: 1 },
                     max_transaction_count: 64,
                     schedule: &consensus::Schedule::new(order, THRESHOLD, 1),
                     tree: &self.tree,
                     included: Some(&TransactionIndex::default()),
-                    now_ms: 2 * u64::from(MAX_VIEW) + 2,
+                    now_ms: 3 * u64::from(MAX_VIEW) + 3,
                     verify_execution: &|_, _| false,
                     verify_votes: &|_| true,
                 };
@@ -219,12 +281,12 @@ pub struct State {
 
 impl State {
     /// States that differ only in the votes and proofs of past views are merged.
-    fn get_key(&self) -> impl Hash + PartialEq {
+    fn get_key(&self) -> impl hash::Hash + PartialEq {
         (&self.history, self.replica, self.synced_log, self.process.voter.get_recovery(), self.is_different)
     }
 }
 
-impl Hash for State {
+impl hash::Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.get_key().hash(hasher);
     }
@@ -313,11 +375,49 @@ impl Step<'_> {
         self.process.insert_proofs(self.history, view);
         self.replica.log.insert_proof(view);
         let votes = self.process.handle_event(Event::Recovery(RecoveryEvent::TreeChanged));
-        let Some(floor) = self.replica.get_passable_floor(view) else { return votes.is_empty() };
+        let Some(floor) = self.replica.get_passable_floor(view).filter(|_| self.permits_floor(view)) else {
+            return votes.is_empty();
+        };
         self.replica.pass_floor(floor);
         self.synced_log = self.replica.log;
         votes.is_empty()
             && self.history.iter_proposals(view + 1).any(|block| self.process.has_logged_justification(block))
+    }
+
+    /// Whether the highest parent for the view after `view` permits a floor.
+    fn permits_floor(&self, view: u8) -> bool {
+        self.history
+            .iter_proposals(view + 1)
+            .max()
+            .is_some_and(|block| self.rules.permits_floor(block.get_parent()))
+    }
+
+    /// A log that the models take for current must report that, with a block at or above each of its commit votes.
+    fn make_report(&mut self) -> bool {
+        self.rules.record_report(&mut self.replica.log);
+        self.rules.record_report(&mut self.synced_log);
+        let has_vote = !self.process.handle_event(Event::Report(NONCE)).is_empty();
+        let Process { voter, tree, log } = &self.process;
+        let is_current = |view| voter.permit_report(view, tree).is_some_and(|permit| permit.has_current_log);
+        let is_unskipped_commit = |vote: &&tiercert_types::Vote| {
+            matches!(vote.kind, tiercert_types::VoteKind::Commit(_))
+                && tree.get_skip_proof(vote.view).is_none()
+        };
+        !has_vote
+            && is_current(tree.get_latest_block().header.get_view()) != self.replica.log.is_lost
+            && !log.votes.iter().filter(is_unskipped_commit).any(|vote| is_current(vote.view - 1))
+    }
+
+    fn enter_epoch(&mut self, entry: Entry) -> bool {
+        self.rules.enter_epoch(&mut self.replica, entry);
+        self.synced_log = self.replica.log;
+        self.process =
+            Process::start(enter_next_epoch(std::mem::take(&mut self.process.log), entry == Entry::Listed));
+        let (process, mut actions) = (&mut self.process, Vec::new());
+        if entry == Entry::FirstProcess {
+            (process.voter, actions) = Voter::enter_epoch(THRESHOLD, &process.log, &process.tree);
+        }
+        process.execute_actions(actions, false).is_empty()
     }
 
     fn skip_ahead(&mut self, view: u8) -> bool {
@@ -338,8 +438,12 @@ impl Step<'_> {
             .map(|(statement, _)| statement)
             .skip_while(|statement| *statement == get_statement(Vote::Commit(block)))
             .collect();
-        let is_silent = self.replica.phase == Phase::Querying && self.replica.log.is_lost;
-        let ancestors = block.iter_ancestry().skip(1).filter(|_| !is_silent);
+        let Log { is_lost, has_reported, .. } = self.replica.log;
+        let is_silent = self.replica.phase == Phase::Querying && is_lost && !has_reported;
+        let ancestors = block
+            .iter_ancestry()
+            .skip(1)
+            .filter(|&ancestor| !is_silent && find_closed_block(ancestor).is_none());
         let expected = ancestors.map(|ancestor| get_statement(Vote::Commit(ancestor)));
         let logged_votes = self.process.list_logged_votes();
         statements.iter().all(|statement| logged_votes.contains(statement))
@@ -360,7 +464,8 @@ impl Step<'_> {
         process.handle_event(Event::Recovery(RecoveryEvent::TreeChanged));
         let is_confirmed = process.voter.get_recovery().is_log_confirmed();
         let logged_view = Process::start(process.log.clone()).tree.get_highest_view();
-        is_confirmed == (block.get_view() >= self.rules.get_confirmation_view(answered_view.0 as u8))
+        let is_passed = block.get_view() >= self.rules.get_confirmation_view(answered_view.0 as u8);
+        is_confirmed == (is_passed && self.rules.permits_floor(block))
             && (!is_confirmed || logged_view >= View(block.get_view().into()))
     }
 
@@ -384,7 +489,11 @@ impl ConformanceModel {
                     extended_histories.push(extended);
                 };
                 push_history(&[Vote::Skip(view)]);
-                for proof in history.iter_proposals(view).map(Vote::Prepare) {
+                let regular = history
+                    .iter_proposals(view)
+                    .filter(|block| self.handover && block.find_last_block().is_none());
+                let last_blocks = regular.map(|block| block.get_parent().extend(view, Chain::LAST_VARIANT));
+                for proof in history.iter_proposals(view).chain(last_blocks).map(Vote::Prepare) {
                     push_history(&[proof]);
                     push_history(&[proof, Vote::Skip(view)]);
                 }
@@ -456,7 +565,20 @@ impl Model for ConformanceModel {
         }
         actions.push(Action::SkipAhead(proof_view + 3));
         actions.extend(history.iter_parents().map(Action::Finalize));
-        actions.extend(history.iter_parents().map(Action::AdvanceRoot));
+        actions.extend(
+            history
+                .iter_parents()
+                .filter(|&block| find_closed_block(block).is_none())
+                .map(Action::AdvanceRoot),
+        );
+        if self.handover {
+            actions.extend([
+                Action::Report,
+                Action::Enter(Entry::Restart),
+                Action::Enter(Entry::FirstProcess),
+            ]);
+            actions.extend(replica.log.has_reported.then_some(Action::Enter(Entry::Listed)));
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -472,6 +594,8 @@ impl Model for ConformanceModel {
             Action::Restart(disk) => step.restart(disk),
             Action::Query(path, view, peer_count) => step.answer_query(path, view, peer_count),
             Action::CatchUp(view) => step.catch_up(view),
+            Action::Report => step.make_report(),
+            Action::Enter(entry) => step.enter_epoch(entry),
             // The replica has no such steps, so the search goes on only to report a difference.
             Action::CastEarly(vote) if step.process.request_vote(vote).is_empty() => return None,
             Action::SkipAhead(view) if step.skip_ahead(view) => return None,

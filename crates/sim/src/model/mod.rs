@@ -6,14 +6,16 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `replica` | The decisions of one validator, which both models share |
+//! | `replica` | The decisions of one validator, which the models share |
 //! | `chain` | P1 and deadlock freedom on whole chains, for a few views and faults |
 //! | `window` | No conflicting quorums and deadlock freedom, for any number of views and faults |
+//! | `handover` | P1 across two epochs, with regular and forced handovers |
 //! | `conformance` | `tiercert-consensus` makes exactly the decisions of `replica` |
 //! | `schedule` | Progress under the real proposer schedule, with a timely network |
 
 mod chain;
 mod conformance;
+mod handover;
 mod replica;
 mod schedule;
 mod search;
@@ -22,6 +24,7 @@ mod window;
 
 pub use chain::ChainModel;
 pub use conformance::ConformanceModel;
+pub use handover::HandoverModel;
 pub use replica::Weakening;
 pub use schedule::ScheduleModel;
 pub use search::{AGREEMENT, CONFORMANCE, DEADLOCK_FREEDOM, NO_CONFLICT, Outcome, PROGRESS, check_model};

@@ -5,6 +5,8 @@
 //! execution, because a recovery that no vote follows can be left out of it. For an old log, each model has a crash
 //! that discards those proofs.
 
+use super::votes::{Chain, VoteKind};
+
 /// A rule that is removed or relaxed, to show that the check can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Weakening {
@@ -36,16 +38,33 @@ pub enum Weakening {
     ConfirmOnResume,
     /// A log that is known to be a copy takes the second path.
     ResumeCopy,
+    /// A closing block gets commit votes. This and the following ones concern only the handover.
+    CommitClosingBlocks,
+    EnterOnPrepareProof,
+    /// A floor is recorded although the next view extends a last or closing block.
+    FloorAfterLastBlock,
+    EntryClearsLoss,
+    /// Every log that is not lost starts the next epoch without a survey.
+    EntryWithoutSurvey,
+    /// The nonce of a process or a report counts although it is later than the last block.
+    NonceAfterLastBlock,
+    /// A survey counts the answers that validators of both sets sign in the other epoch.
+    AnswersOfOtherEpoch,
+    /// Only f reporters are correct and have current logs.
+    FewerCurrentLogs,
+    VoteAfterReport,
+    /// One of the f+1 current reporters is rolled back to before its report, and does not detect it.
+    RollbackAfterReport,
+    /// A statement may name a block below the highest reported one.
+    ForceLowerBlock,
+    ApproveTwice,
+    /// The approval of a proposed last block is a commit vote, and so adds to earlier ones.
+    ApproveByCommitVote,
+    /// A copy of a log that has reported enters as current.
+    NonceOfCopy,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum VoteKind {
-    Prepare,
-    Commit,
-    Skip,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Disk {
     Intact,
     /// A rollback to the log written at setup, which the validator cannot detect. That log permits every vote that a
@@ -55,6 +74,16 @@ pub enum Disk {
     Copy,
     /// A missing log, or an old one that peers have exposed.
     Empty,
+}
+
+/// What a validator knows when it enters the next epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Entry {
+    Restart,
+    /// A final block covers a nonce of its process.
+    FirstProcess,
+    /// The last block lists the nonce of its log's report.
+    Listed,
 }
 
 /// The two ways in which a recovery ends.
@@ -78,6 +107,8 @@ pub struct Log {
     pub floor: u8,
     /// Whether it is lost or a copy, which closes the second path.
     pub is_lost: bool,
+    /// Whether it holds a report for a forced handover.
+    pub has_reported: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -112,7 +143,7 @@ impl Log {
             // A commit vote moves the validator to the next view, where it cannot skip this one.
             VoteKind::Skip => view > self.proof_view,
         };
-        view > self.floor && is_consistent
+        view > self.floor && is_consistent && !self.has_reported
     }
 
     pub fn insert_proof(&mut self, proof_view: u8) {
@@ -140,7 +171,8 @@ impl Replica {
 
     /// Returns the view that this validator answers, if its answer counts for `path`.
     pub fn get_answer(&self, path: Path) -> Option<u8> {
-        let is_recovered = self.phase == Phase::Voting && self.log.proof_view >= self.log.floor;
+        let is_recovered =
+            self.phase == Phase::Voting && self.log.proof_view >= self.log.floor && !self.log.has_reported;
         (is_recovered || path == Path::Resume).then_some(self.log.proof_view)
     }
 
@@ -215,6 +247,24 @@ impl Rules {
             VoteKind::Skip if self.is_weakened(Weakening::CommitAfterSkip) => {}
             VoteKind::Commit | VoteKind::Skip => log.closed_views |= 1 << view,
         }
+    }
+
+    /// Whether a floor is recorded while the next view extends `parent`.
+    pub fn permits_floor(self, parent: Chain) -> bool {
+        parent.find_last_block().is_none() || self.is_weakened(Weakening::FloorAfterLastBlock)
+    }
+
+    pub fn record_report(self, log: &mut Log) {
+        log.has_reported = !self.is_weakened(Weakening::VoteAfterReport);
+    }
+
+    pub fn enter_epoch(self, replica: &mut Replica, entry: Entry) {
+        let is_lost =
+            replica.log.is_lost && entry == Entry::Restart && !self.is_weakened(Weakening::EntryClearsLoss);
+        let skips_survey =
+            entry == Entry::FirstProcess || (!is_lost && self.is_weakened(Weakening::EntryWithoutSurvey));
+        let phase = if skips_survey { Phase::Voting } else { Phase::Querying };
+        *replica = Replica { phase, log: Log { is_lost, ..Log::default() } };
     }
 
     pub fn restart(self, replica: &mut Replica, disk: Disk) {

@@ -1,20 +1,27 @@
 //! Blocks, votes and sets of certificates, for models with whole chains.
 
-use super::replica::VoteKind;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteKind {
+    Prepare,
+    Commit,
+    Skip,
+}
 
 /// A block with its ancestry: two bits for each view, which are 0 if the chain omits that view, and
-/// otherwise distinguish two blocks with the same parent. The genesis is 0.
+/// otherwise distinguish blocks with the same parent. The genesis is 0.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Chain(u16);
 
 impl Chain {
     pub const GENESIS: Self = Self(0);
+    /// The variant of a last block. Its descendants are closing blocks.
+    pub const LAST_VARIANT: u16 = 3;
 
     pub fn get_view(self) -> u8 {
         (u16::BITS - self.0.leading_zeros()).div_ceil(2) as u8
     }
 
-    /// Returns the child in `view` with the payload `variant`, which is 1 or 2.
+    /// Returns the child in `view` with the payload `variant`, which is 1, 2 or [`Self::LAST_VARIANT`].
     pub fn extend(self, view: u8, variant: u16) -> Self {
         Self(self.0 | variant << (2 * (view - 1)))
     }
@@ -27,6 +34,13 @@ impl Chain {
     pub fn iter_ancestry(self) -> impl Iterator<Item = Self> {
         let get_parent = |block: &Self| (*block != Self::GENESIS).then(|| block.get_parent());
         std::iter::successors(Some(self), get_parent).filter(|block| *block != Self::GENESIS)
+    }
+
+    /// Returns this block or the ancestor that is a last block.
+    pub fn find_last_block(self) -> Option<Self> {
+        self.iter_ancestry()
+            .filter(|block| block.0 >> (2 * (block.get_view() - 1)) == Self::LAST_VARIANT)
+            .last()
     }
 
     /// Lists the proofs that rule 1 requires for this block.
@@ -44,7 +58,7 @@ impl Chain {
 impl std::fmt::Debug for Chain {
     /// Writes one character for each view, such as `A-B`.
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let get_symbol = |index| ["-", "A", "B"][usize::from(self.0 >> (2 * index) & 3)];
+        let get_symbol = |index| ["-", "A", "B", "L"][usize::from(self.0 >> (2 * index) & 3)];
         (0..self.get_view()).try_for_each(|index| formatter.write_str(get_symbol(index)))
     }
 }
@@ -101,6 +115,10 @@ impl VoteSet {
         let prepared =
             self.iter().filter_map(|vote| if let Vote::Prepare(block) = vote { Some(block) } else { None });
         prepared.chain([Chain::GENESIS])
+    }
+
+    pub fn iter_committed(&self) -> impl Iterator<Item = Chain> + '_ {
+        self.iter().filter_map(|vote| if let Vote::Commit(block) = vote { Some(block) } else { None })
     }
 
     /// Whether these certificates hold the proofs that `vote` needs, apart from the proof that opens its view.

@@ -15,8 +15,9 @@
 use stateright::{Model, Property};
 
 use super::{
-    replica::{Disk, Log, Path, Phase, Replica, Rules, VoteKind, Weakening},
+    replica::{Disk, Log, Path, Phase, Replica, Rules, Weakening},
     search::{DEADLOCK_FREEDOM, NO_CONFLICT},
+    votes::VoteKind,
 };
 
 const MAX_VALIDATOR_COUNT: usize = 7;

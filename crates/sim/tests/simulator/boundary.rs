@@ -5,13 +5,13 @@ use tiercert_crypto::Scheme;
 use tiercert_protocol::{
     AnswerGroup, BlockId, Condition, Fact, Message, NoncePath, Proposal, Scope, SurveyOptions, SurveyStep,
 };
-use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic};
+use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, BlockKind, Certificate, Commitments, Epoch, Header, Level, Parameters,
+    Aggregate, Bitmap, Block, BlockKind, Certificate, Commitments, Epoch, Header, Height, Level, Parameters,
     Statement, View, VoteLogState,
 };
 
-use crate::{signed_input::derive_scheme, support::*};
+use crate::{epochs::wait_for_epoch, signed_input::derive_scheme, support::*};
 
 /// The Byzantine gatherer 3 has put the nonce of validator 0, whose log is lost, into a survey of `epoch`.
 fn is_confirmed_by_answers(epoch: Epoch) -> bool {
@@ -148,4 +148,71 @@ fn close_votes_over_one_way_links_finalize_no_block() -> TestResult {
     assert_eq!(simulation.get_chain().len(), block_count);
     simulation.network.drop_rules.clear();
     simulation.wait_for_new_block(&group, Level::Saved, 30 * SECOND).map(drop)
+}
+
+/// Validators 1 and 2 stay, 0 and 3 leave, and 4 and 5 join. Returns the epoch of validator 1 at the crash.
+fn crash_during_handover(
+    delay_us: u64,
+    victims: &[ProcessId],
+    fault: Option<DiskFault>,
+) -> Result<usize, Violation> {
+    let config = Config {
+        seed: delay_us,
+        regions: vec![0, 1, 2, 0, 1, 2],
+        delays_ms: vec![vec![5; 3]; 3],
+        joiner_count: 2,
+        ..Config::new(6)
+    };
+    let (mut simulation, members) = (start_cluster(config)?, [5, 2, 4, 1]);
+    simulation.back_up_disk(victims[0]);
+    simulation.start_change(&members, Parameters::default());
+    wait_for_proposal(&mut simulation, |kind| matches!(kind, BlockKind::Last { .. }));
+    simulation.run_for(delay_us)?;
+    let epoch = simulation.get_process_epoch(1);
+    fault.inspect(|&fault| simulation.replace_disk(victims[0], fault));
+    restart_processes(&mut simulation, victims);
+    wait_for_epoch(&mut simulation, 1, 30 * SECOND)?;
+    simulation.wait_for_new_block(&members, Level::Saved, 30 * SECOND)?;
+    wait_until_ready(&mut simulation, &members, 15 * SECOND)?;
+    simulation.finish().map(|()| epoch)
+}
+
+/// A sync takes at least 2 ms, so the crashes fall between all steps from the last proposal to the first votes after it.
+#[test]
+fn crash_at_each_step_of_a_handover_keeps_the_promises() -> TestResult {
+    let all = [1, 0, 2, 3, 4, 5];
+    let cases = [
+        (&all[..1], None),
+        (&all[..], None),
+        (&all[..1], Some(DiskFault::Old)),
+        (&all[..1], Some(DiskFault::Empty)),
+        (&all[1..2], Some(DiskFault::Empty)),
+        (&all[..], Some(DiskFault::Copy)),
+    ];
+    for (victims, fault) in cases {
+        let delays_ms = (0..80).step_by(2).chain((500..540).step_by(4));
+        let results = delays_ms.map(|delay_ms| crash_during_handover(delay_ms * MILLISECOND, victims, fault));
+        let epochs: Vec<_> = results.collect::<Result<_, _>>()?;
+        assert_eq!((epochs[0], epochs[39]), (0, 1), "the crashes miss the entry");
+    }
+    Ok(())
+}
+
+/// A store vote of the new epoch covers the blocks of the old one.
+#[test]
+fn validator_with_a_damaged_block_of_the_old_epoch_casts_no_store_vote_in_the_new_one() -> TestResult {
+    let mut simulation = start_change_of_five(&[]);
+    simulation.network.filter = Some(Box::new(|message| get_final_height(message) != Some(Height(2))));
+    simulation.damage_block(0, Height(2));
+    wait_for_epoch(&mut simulation, 1, 10 * SECOND)?;
+    let votes = record_messages(&mut simulation, |sender, message| match message {
+        Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. }) if sender == 0 => {
+            matches!(statement, Statement::Store { .. }).then_some(())
+        }
+        _ => None,
+    });
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!((simulation.get_process_epoch(0), votes.borrow().len()), (1, 0));
+    simulation.network.filter = None;
+    simulation.wait_until("a store vote", 30 * SECOND, |_| !votes.borrow().is_empty()).map(drop)
 }

@@ -1,6 +1,6 @@
 //! Changes of the validator set.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use rand::{
     RngExt, SeedableRng,
@@ -12,7 +12,7 @@ use tiercert_sim::{
     Conditions, Config, DiskFault, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
     Traffic, Violation,
 };
-use tiercert_types::{Certificate, Height, Level, Parameters, Statement, VoteLogState};
+use tiercert_types::{Certificate, Height, Level, Parameters, Statement, VoteLogState, get_fault_bound};
 
 use crate::support::*;
 
@@ -201,14 +201,17 @@ fn apply_fault(simulation: &mut Simulation, rng: &mut ChaCha8Rng, disk_victim: O
     }
 }
 
-fn run_random_changes(seed: u64) -> TestResult {
+/// The smallest set has one validator less than the lowest of `node_counts`. Its f are Byzantine or lose their disks.
+fn run_random_changes(seed: u64, node_counts: RangeInclusive<usize>) -> TestResult {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let node_count = rng.random_range(5..=12);
-    let (faulty, is_byzantine) = (rng.random_range(0..node_count), rng.random_bool(0.5));
-    let byzantine = Vec::from_iter(is_byzantine.then(|| to_index(faulty)));
+    let (min_count, node_count) = (node_counts.start() - 1, rng.random_range(node_counts));
+    let first_faulty = rng.random_range(0..node_count);
+    let faulty = (0..get_fault_bound(min_count)).map(|offset| (first_faulty + offset) % node_count);
+    let (byzantine_nodes, victims): (Vec<_>, Vec<_>) = faulty.partition(|_| rng.random_bool(0.5));
+    let byzantine = Vec::from_iter(byzantine_nodes.iter().copied().map(to_index));
     let mut simulation = Simulation::new(Config {
         seed,
-        joiner_count: rng.random_range(0..=node_count - 4),
+        joiner_count: rng.random_range(0..=node_count - min_count),
         twins: byzantine.iter().copied().filter(|_| rng.random()).collect(),
         byzantine,
         ..Config::new(node_count)
@@ -225,9 +228,9 @@ fn run_random_changes(seed: u64) -> TestResult {
     for epoch in 1..=2 {
         let (mut members, previous) = (Vec::from_iter(0..node_count), simulation.list_members());
         members.shuffle(&mut rng);
-        members.truncate(rng.random_range(4..=node_count));
+        members.truncate(rng.random_range(min_count..=node_count));
         let list_correct = |nodes: &[ProcessId]| {
-            Vec::from_iter(nodes.iter().copied().filter(|&node| !is_byzantine || node != faulty))
+            Vec::from_iter(nodes.iter().copied().filter(|node| !byzantine_nodes.contains(node)))
         };
         wait_until_ready(&mut simulation, &list_correct(&previous), 60 * SECOND)?;
         simulation.start_change(&members, Parameters::default());
@@ -239,11 +242,11 @@ fn run_random_changes(seed: u64) -> TestResult {
             max_hold_us: SECOND,
         };
         for _ in 0..rng.random_range(1..12) {
-            apply_fault(&mut simulation, &mut rng, (!is_byzantine).then_some(faulty));
+            apply_fault(&mut simulation, &mut rng, victims.first().copied());
             simulation.run_for(rng.random_range(0..SECOND))?;
-            if !is_byzantine && rng.random_bool(0.15) {
+            for victim in Vec::from_iter(victims.iter().copied().filter(|_| rng.random_bool(0.15))) {
                 simulation.replace_disk(
-                    faulty,
+                    victim,
                     *[DiskFault::Old, DiskFault::Copy, DiskFault::Empty].choose(&mut rng).unwrap(),
                 );
             }
@@ -271,5 +274,11 @@ pub fn run_seeds(seeds: Range<u64>, run_seed: fn(u64) -> TestResult) {
 
 #[test]
 fn random_changes_keep_the_promises_under_faults() {
-    run_seeds(0..100, run_random_changes);
+    run_seeds(0..100, |seed| run_random_changes(seed, 5..=12));
+}
+
+#[test]
+fn random_changes_of_larger_sets_keep_the_promises_with_several_faulty_validators() {
+    run_seeds(0..20, |seed| run_random_changes(seed, 8..=16));
+    run_seeds(0..10, |seed| run_random_changes(seed, 18..=40));
 }

@@ -282,6 +282,19 @@ fn prepared_last_block_completes_its_change_and_an_epoch_without_blocks_can_end(
     simulation.finish()
 }
 
+#[test]
+fn ready_change_without_a_prepared_last_block_does_not_take_effect() -> TestResult {
+    let (mut simulation, all) = (start_cluster(Config::new(4))?, [0, 1, 2, 3]);
+    simulation.start_change(&[3, 2, 1, 0], Parameters::default());
+    simulation.run_for(1700 * MILLISECOND)?;
+    lose_disks(&mut simulation, &[0, 1]);
+    simulation.run_for(HALT_US)?;
+    assert!(!force_handover(&mut simulation, &all)?.completes_change);
+    simulation.wait_for_new_block(&all, Level::Saved, 30 * SECOND)?;
+    assert_eq!(simulation.list_members(), all);
+    simulation.finish()
+}
+
 /// Loses more than f disks at a random moment, and crashes validators between all steps of the operators.
 fn run_random_loss(seed: u64) -> TestResult {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -308,10 +321,6 @@ fn run_random_loss(seed: u64) -> TestResult {
     }
     restart_processes(&mut simulation, lost);
     simulation.run_for(2 * HALT_US)?;
-    if lost.iter().any(|&process| simulation.get_validator(process).unwrap().is_voting()) {
-        // Votes that were sent earlier, or those of Byzantine validators, have ended the halt.
-        return simulation.finish();
-    }
     let statement = collect_reports(&mut simulation, &all)?;
     for &process in &all {
         if simulation.get_process_epoch(process) == 0 {

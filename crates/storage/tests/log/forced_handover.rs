@@ -20,16 +20,7 @@ const NONCE: Hash = ByteArray([9; 32]);
 /// A last block at height 4 that lists `nonce`, and the entry after it.
 fn build_handover(nonce: Hash) -> [Record; 2] {
     let (start, stored) = (build_epoch_start(1, 4), CHAIN.build_final(4));
-    let report = ForceReport {
-        chain_id: CHAIN_ID,
-        epoch: Epoch::ZERO,
-        validator: VALIDATOR_INDEX,
-        nonce,
-        has_current_log: false,
-        next_epoch_hash: Hash::default(),
-        branch: None,
-        signature: Default::default(),
-    };
+    let report = ForceReport { nonce, ..ForceReport::default() };
     let data = ForceData::new(&[report], &start.info).encode();
     let metadata = Commitments::new(BlockKind::Regular, &data).encode_metadata(&());
     let block = Arc::new(Block::seal_with_ids(stored.block.header.clone(), metadata, [], &data));
