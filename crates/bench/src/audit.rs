@@ -1,7 +1,7 @@
 //! Reads the disks of stopped validators, and records what they hold.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs, io,
     path::Path,
 };
@@ -9,9 +9,10 @@ use std::{
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use tiercert_storage::{Error, Owner, Reader};
-use tiercert_types::{Hash, Height};
+use tiercert_types::{Hash, Height, IdHasher};
 
 use crate::{
+    batches::count_batch_transactions,
     error::InputError,
     history::{Acceptance, Event, Header, Recorder, find_histories, read_header},
     membership::Membership,
@@ -21,8 +22,8 @@ use crate::{
 /// Of the file beside a data directory that lists the heights that `damage_disk` has damaged.
 const INJECTED_DAMAGE_EXTENSION: &str = "injected-damage";
 const MAX_RECORDED_REPEATS: usize = 20;
-/// The number of heights between two sweeps of expired transaction ids.
-const SWEEP_INTERVAL: u64 = 256;
+/// Beyond this many ids, which take about 300 MB, those that no later block may hold are forgotten.
+const MAX_SEEN_ID_COUNT: usize = 4_000_000;
 
 /// Audits the data that the runs with histories in and below `directory` left on this machine, reading every byte. It
 /// adds the findings beside each host's history, as another one. Returns the number of audited disks.
@@ -81,7 +82,8 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
     let longest = if reads_all { tips.into_iter().max() } else { find_longest_prefix(tips, scrub_disk)? };
     let Some((tip_height, validator)) = longest else { return Ok(0) };
 
-    let (reader, mut seen) = (open_disk(validator)?, HashMap::<Hash, (u64, u64)>::new());
+    // By the second of their expiry, the heights of the ids.
+    let (reader, mut seen) = (open_disk(validator)?, BTreeMap::<u64, HashMap<Hash, u64, IdHasher>>::new());
     let mut repeat_count = 0;
     for height in 1..=tip_height {
         let block = reader.read_final(Height(height))?.context("a block below the tip is missing")?.block;
@@ -91,17 +93,23 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
         if !tokens.is_empty() {
             recorder.record(Event::StoredTokens(tokens));
         }
+        let counts = count_batch_transactions(&block);
+        if !counts.is_empty() {
+            recorder.record(Event::StoredBatches(block.header.slot, counts));
+        }
         for (id, expires_at_ms) in block.iter_expiries() {
-            if let Some((first_height, _)) = seen.insert(*id, (height, expires_at_ms))
+            if let Some(first_height) = seen.entry(expires_at_ms / 1000).or_default().insert(*id, height)
                 && repeat_count < MAX_RECORDED_REPEATS
             {
                 repeat_count += 1;
                 recorder.record(Event::RepeatedTransaction(*id, [first_height, height]));
             }
         }
-        if height % SWEEP_INTERVAL == 0 {
-            let slot_time_ms = header.genesis.get_slot_time_ms(block.header.slot);
-            seen.retain(|_, (_, expires_at_ms)| *expires_at_ms >= slot_time_ms);
+        let slot_time_ms = header.genesis.get_slot_time_ms(block.header.slot);
+        while seen.values().map(HashMap::len).sum::<usize>() > MAX_SEEN_ID_COUNT
+            && let Some(oldest) = seen.first_entry().filter(|entry| *entry.key() < slot_time_ms / 1000)
+        {
+            oldest.remove();
         }
     }
     Ok(tip_height)

@@ -101,6 +101,9 @@ pub enum Event {
     Accepted(Acceptance),
     /// The tokens of such transactions in one block on this host's longest disk.
     StoredTokens(Vec<u64>),
+    BatchAnswer(Box<BatchAnswer>),
+    /// The slot of a block on this host's longest disk, and for each batch its ordinal and its transactions there.
+    StoredBatches(Slot, Vec<(u64, u32)>),
     /// A validator sent something that the client library rejected.
     InvalidResponse(String),
     /// A stream delivered a certified block that does not extend the previous one.
@@ -206,6 +209,16 @@ impl Acceptance {
     pub(crate) fn parse_token(payload: &[u8]) -> Option<u64> {
         Some(u64::from_be_bytes(payload.strip_prefix(Self::PAYLOAD_PREFIX)?.try_into().ok()?))
     }
+}
+
+/// The end of the request for one of `load.batches`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchAnswer {
+    pub ordinal: u64,
+    pub time_us: i64,
+    /// The number of refused transactions, by reason.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub refusals: BTreeMap<String, u32>,
 }
 
 /// A finality object that an observer has verified.

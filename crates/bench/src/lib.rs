@@ -10,6 +10,7 @@
 mod analysis;
 mod applied_faults;
 mod audit;
+mod batches;
 mod check;
 mod connectivity;
 mod coordination;

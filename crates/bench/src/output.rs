@@ -77,6 +77,7 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         ));
     }
     lines.extend(summary.executions.map(|own| format_percentiles("success", &own.latency_ms, None)));
+    lines.extend(summary.batches.iter().map(|own| format_percentiles("batched", &own.latency_ms, None)));
     let subscribers = &summary.subscribers;
     lines.extend(subscribers.rounds.map(|rounds| format_percentiles("subscriber", &rounds.latency_ms, None)));
     let late_ms = summary.round_rows.iter().filter_map(|round| round.late_full_ms).reduce(f64::max);
@@ -122,6 +123,17 @@ fn list_load_lines(summary: &Summary) -> Vec<String> {
         let best = best.map(|mbit_s| format!(", at best {mbit_s:.2} in the warm-up")).unwrap_or_default();
         lines.push(format!("throughput: {mbit_s:.2} Mbit/s of payload{best}"));
     }
+    lines.extend(summary.batches.iter().map(|own| {
+        format!(
+            "batched: {} scheduled, {} completed, {} refused, {} timed out; {:.0} final a second; answers p99 {} ms",
+            own.scheduled,
+            own.completed,
+            own.refused,
+            own.timed_out,
+            own.final_per_second,
+            format_value(own.answer_ms.p99, "timeout")
+        )
+    }));
     lines.extend(summary.named_senders.iter().map(|(name, own)| {
         let p99 = format_value(own.latency_ms.p99, "timeout");
         format!(

@@ -12,7 +12,9 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
+    num::NonZero,
     path::{Path, PathBuf},
+    thread,
 };
 
 use rayon::prelude::*;
@@ -22,7 +24,7 @@ use tiercert_config::{
     install_roster_entry, install_validator, read_genesis, read_json, replace_json, replace_public_file,
     write_with_one_sync,
 };
-use tiercert_types::{Genesis, GenesisValidator, Hash};
+use tiercert_types::{Genesis, GenesisValidator, Hash, Limits};
 
 use crate::{ApplicationSpec, ClusterSpec, Error, Result, spec::format_api_url};
 
@@ -90,17 +92,17 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
     if let Some(file) = application {
         replace_public_file(&layout.directory.join(APPLICATION_GENESIS_FILE), file.text.as_bytes())?;
     }
+    // The nodes of a host share its cores.
+    let cores_per_node = thread::available_parallelism().map_or(1, NonZero::get) / local_indices.len().max(1);
+    let max_threads = spec.api_limits.max_threads.min(cores_per_node / 2).max(1);
+    let limits = Limits { max_threads, ..spec.api_limits.clone() };
     let build_application =
         |index| spec.application.as_ref().map(|application| application.build_config(index));
     let install_local = |(&index, local): (&u32, &LocalNode)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
             genesis: Path::new("../..").join(GENESIS_FILE),
-            api: ApiConfig {
-                address: validator.api_address,
-                limits: spec.api_limits.clone(),
-                ..ApiConfig::default()
-            },
+            api: ApiConfig { address: validator.api_address, limits: limits.clone(), ..ApiConfig::default() },
             development: DevelopmentConfig {
                 first_peer_ip: spec
                     .network
@@ -141,11 +143,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         let follower = &spec.followers[index as usize - spec.validators.len()];
         let config = NodeConfig {
             genesis: Path::new("../..").join(GENESIS_FILE),
-            api: ApiConfig {
-                address: follower.api_address,
-                limits: spec.api_limits.clone(),
-                ..ApiConfig::default()
-            },
+            api: ApiConfig { address: follower.api_address, limits: limits.clone(), ..ApiConfig::default() },
             application: build_application(index),
             ..NodeConfig::for_follower(layout.genesis.chain_id, follower.upstreams.clone())
         };

@@ -43,6 +43,8 @@ pub struct Summary {
     /// The part of `transactions` that each of the scenario's named senders sent.
     #[serde(default)]
     pub named_senders: BTreeMap<String, Transactions>,
+    /// `None` without `load.batches`. `transactions` omits them.
+    pub batches: Option<Batches>,
     /// `None` unless a fault, burst or change starts after the warm-up.
     pub disturbance: Option<Disturbance>,
     /// From epoch 0 on. Empty in a summary of version 0.4.0 or earlier.
@@ -242,6 +244,22 @@ pub struct Transactions {
     pub throughput_mbit_s: Option<f64>,
     /// The highest such rate during a burst that lies within the warm-up.
     pub best_warmup_throughput_mbit_s: Option<f64>,
+}
+
+/// The transactions of the measured batches. `scheduled = completed + refused + timed_out`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batches {
+    pub scheduled: u64,
+    pub completed: u64,
+    pub refused: u64,
+    pub refusal_reasons: BTreeMap<String, u64>,
+    pub timed_out: u64,
+    /// From the scheduled time of a transaction's batch until the slowest observer has its block at level full.
+    pub latency_ms: Percentiles,
+    /// From the scheduled time of a batch until the end of its request.
+    pub answer_ms: Percentiles,
+    /// The transactions whose blocks reached level full in the measured window.
+    pub final_per_second: f64,
 }
 
 /// The results of the measured transactions, as proofs at level full showed them before the deadline.

@@ -1,6 +1,7 @@
 //! One module per target. `fuzz/run` takes the names of the targets from the files.
 
 mod application;
+mod batch;
 mod ceremony;
 mod config;
 mod control;
@@ -24,8 +25,9 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 13] = [
+pub const TARGETS: [(&str, Constructor); 14] = [
     ("application", || Box::new(application::ApplicationTarget::new())),
+    ("batch", || Box::new(batch::BatchTarget)),
     ("ceremony", || Box::new(ceremony::CeremonyTarget::new())),
     ("config", || Box::new(config::ConfigTarget::new())),
     ("control", || Box::new(control::ControlTarget)),

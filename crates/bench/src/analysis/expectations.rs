@@ -80,6 +80,11 @@ pub(super) fn evaluate_expectations(
             has_statistics.then_some(summary.combine.honest_blamed.len() as f64),
         ),
         ("max_transaction_p99_ms", expect.max_transaction_p99_ms, transactions.latency_ms.p99),
+        (
+            "max_batch_p99_ms",
+            expect.max_batch_p99_ms,
+            summary.batches.as_ref().and_then(|own| own.latency_ms.p99),
+        ),
         ("max_missed_slot_fraction", expect.max_missed_slot_fraction, Some(missed_fraction)),
         (
             "max_success_p99_ms",
@@ -133,12 +138,15 @@ pub(super) fn evaluate_expectations(
     let rates =
         catch_ups.map(|(fault, catch_up_s)| Some(compute_catch_up_rate(recording, fault, catch_up_s?)));
     let lowest_rate = rates.collect::<Option<Vec<_>>>().and_then(|rates| rates.into_iter().reduce(f64::min));
+    let batches = summary.batches.as_ref().filter(|own| own.scheduled > 0);
+    let batch_fraction = batches.map(|own| own.completed as f64 / own.scheduled as f64);
     let lower_bounds = [
         (
             "min_completed_transaction_fraction",
             expect.min_completed_transaction_fraction,
             compute_completed_fraction(transactions),
         ),
+        ("min_completed_batch_fraction", expect.min_completed_batch_fraction, batch_fraction),
         ("min_catch_up_rate", expect.min_catch_up_rate, lowest_rate),
         ("min_throughput_mbit_s", expect.min_throughput_mbit_s, transactions.throughput_mbit_s),
         ("min_throughput_fraction", expect.min_throughput_fraction, throughput_fraction),

@@ -1,5 +1,6 @@
 //! Computes the summary of a recording.
 
+mod batches;
 mod disturbance;
 mod epochs;
 mod expectations;
@@ -63,6 +64,7 @@ pub fn summarize(recording: &Recording) -> Summary {
         transactions: transactions.summarize_all(),
         executions: transactions.summarize_executions(),
         named_senders: transactions.summarize_named_senders(),
+        batches: batches::summarize_batches(recording, &streams),
         disturbance: disturbance::summarize_disturbance(&recording.plan, &round_rows),
         epochs: epochs::summarize_epochs(recording, &streams),
         pending_change_time_s: epochs::find_pending_change_s(recording),

@@ -337,7 +337,7 @@ async fn pay_delay(delay_us: i64) {
     }
 }
 
-fn get_reason(failure: &Failure) -> &str {
+pub(super) fn get_reason(failure: &Failure) -> &str {
     match failure {
         Failure::Timeout => TIMEOUT_REASON,
         Failure::Invalid(_) => "invalid_response",

@@ -10,7 +10,7 @@ use anyhow::{bail, ensure};
 use tiercert_types::Level;
 
 use super::{
-    TICK, changes::Changes, context::Context, load::Load, observer::Observers,
+    TICK, batch_load::start_batch_load, changes::Changes, context::Context, load::Load, observer::Observers,
     pause_detector::start_pause_detector, session::Session, step_detector::StepDetector,
     subscriber::Subscribers, timeline::Timeline, validators::Validators,
 };
@@ -59,6 +59,7 @@ fn run_timeline(
     let mut timeline = Timeline::new(context, validators, join_time_us)?;
     let observers = Observers::start(context)?;
     let load = Load::start(context, join_time_us.unwrap_or(i64::MIN))?;
+    let _batch_load = start_batch_load(context, join_time_us.unwrap_or(i64::MIN))?;
     let subscribers = Subscribers::start(context)?;
     let (mut supervision_time, mut progress_time) = (Instant::now(), Instant::now());
     loop {
@@ -70,6 +71,8 @@ fn run_timeline(
         let is_complete = changes.poll_completion()?
             && session.get_start_time_ms().is_none()
             && observers.has_seen_slot(scenario.get_last_slot_us())
+            // Only the audit shows whether the transactions of the batches are final.
+            && scenario.load.batches.is_none()
             && subscribers.is_finished()
             && timeline.is_settled();
         if load.is_resolved()

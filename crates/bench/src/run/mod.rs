@@ -1,5 +1,6 @@
 //! Runs one host's part of a scenario, and records its history.
 
+mod batch_load;
 mod changes;
 mod concurrency;
 mod context;

@@ -176,7 +176,8 @@ impl ClusterDirectory {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
         let (run_s, validator_count) = (scenario.get_run_s(), plan.iter_validators().len());
         let get_stored_bytes = |payload_bytes| payload_bytes + TRANSACTION_OVERHEAD_BYTES;
-        let offered_bytes = load.estimate_total(run_s, get_stored_bytes);
+        let batch_bytes_per_s = load.compute_batch_rate(get_stored_bytes);
+        let offered_bytes = load.estimate_total(run_s, get_stored_bytes) + run_s * batch_bytes_per_s;
         // Every validator receives each block through its emulated link.
         let link_mbit_s = scenario.network.validator_mbit_s.filter(|_| scenario.network.is_emulated());
         let stored_bytes =
@@ -184,7 +185,8 @@ impl ClusterDirectory {
         let block_count = run_s * 1e3 / scenario.block_interval_ms as f64;
         let chain_bytes =
             stored_bytes + block_count * BLOCK_OVERHEAD_BYTES + estimate_ceremony_bytes(plan, share_width);
-        let peak_block_bytes = load.estimate_peak_rate(get_stored_bytes) * scenario.block_interval_ms as f64
+        let peak_block_bytes = (load.estimate_peak_rate(get_stored_bytes) + batch_bytes_per_s)
+            * scenario.block_interval_ms as f64
             / 1e3
             + BLOCK_OVERHEAD_BYTES;
         let reserved_bytes = MAX_RESERVED_BYTES.min(RESERVED_BLOCK_COUNT * peak_block_bytes);

@@ -25,6 +25,11 @@ pub struct Expect {
     // Omitted while unset, so that versions without this key can read the history.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_completed_transaction_fraction: Option<f64>,
+    /// This and the next cover the transactions of `load.batches`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_batch_p99_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_completed_batch_fraction: Option<f64>,
     /// This and the next cover every round of every subscriber.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_subscriber_p99_ms: Option<f64>,

@@ -20,6 +20,9 @@ pub struct Load {
     /// Each adds its own arrivals to the load above.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub named_senders: Vec<Sender>,
+    /// A further load, for rates at which the harness cannot verify a proof for each transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batches: Option<BatchLoad>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +69,25 @@ pub struct Sender {
     pub transaction_bytes: Option<[usize; 2]>,
 }
 
+/// Evenly spaced batches, with the sizes and the expiry of the base load.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchLoad {
+    pub transactions_per_second: f64,
+    /// The transactions of one batch.
+    #[serde(default = "BatchLoad::get_default_length")]
+    pub length: u32,
+    /// The validators that get the batches in turn. The default is all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entries: Option<Vec<u32>>,
+}
+
+impl BatchLoad {
+    fn get_default_length() -> u32 {
+        1000
+    }
+}
+
 impl Default for Load {
     fn default() -> Self {
         Self {
@@ -79,6 +101,7 @@ impl Default for Load {
             bursts: Vec::new(),
             expiry_s: 15.0,
             named_senders: Vec::new(),
+            batches: None,
         }
     }
 }
@@ -115,6 +138,13 @@ impl Load {
             .iter()
             .map(|sender| compute_rate(sender.transactions_per_second, sender.transaction_bytes));
         bursts.fold(compute_rate(self.transactions_per_second, None), f64::max) + senders.sum::<f64>()
+    }
+
+    /// Returns the sum of `get_weight(mean payload size)` over the transactions of one second of `batches`. The estimates
+    /// above omit those.
+    pub fn compute_batch_rate(&self, get_weight: impl Fn(f64) -> f64) -> f64 {
+        let rate = self.batches.as_ref().map_or(0.0, |batches| batches.transactions_per_second);
+        rate * get_weight(self.compute_mean_bytes(None))
     }
 
     fn compute_mean_bytes(&self, sizes: Option<[usize; 2]>) -> f64 {

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use tiercert_crypto::MAX_SHARE_WIDTH;
-use tiercert_types::{MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS};
+use tiercert_types::{
+    MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
+    batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH},
+};
 use toml::Value;
 
 use super::{
@@ -15,6 +18,8 @@ const MIN_PAYLOAD_BYTES: usize = 16;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 10_000.0;
 const MAX_RATE: f64 = 1e6;
+/// Each batch that awaits its answer holds a connection.
+const MAX_BATCHES_PER_SECOND: f64 = 2000.0;
 const MBIT_S_RANGE: RangeInclusive<f64> = 0.01..=1e6;
 const MAX_ENTRY_COUNT: usize = 1000;
 /// Their genesis has about 200 MB, of the 256 MiB that a node reads.
@@ -268,6 +273,7 @@ impl Scenario {
         let expect = &self.expect;
         check_finite("expect", &Value::try_from(expect).expect("the limits are numbers and tables"))?;
         for (name, fraction) in [
+            ("min_completed_batch_fraction", expect.min_completed_batch_fraction),
             ("min_completed_transaction_fraction", expect.min_completed_transaction_fraction),
             ("max_missed_slot_fraction", expect.max_missed_slot_fraction),
             (
@@ -334,7 +340,30 @@ impl Scenario {
             )?;
             check_arrivals(&key, sender.transactions_per_second, sender.transaction_bytes)?;
         }
-        Ok(())
+        self.validate_batches()
+    }
+
+    fn validate_batches(&self) -> Result<(), KeyError> {
+        let Some(batches) = &self.load.batches else {
+            let has_limit =
+                self.expect.max_batch_p99_ms.or(self.expect.min_completed_batch_fraction).is_some();
+            return require(!has_limit, "load.batches", "is required by the limits on batches in `expect`");
+        };
+        require(
+            self.application.is_none(),
+            "load.batches",
+            "has random payloads, so it allows no `[application]`",
+        )?;
+        let largest =
+            Transaction { payload: vec![0; self.load.transaction_bytes[1]].into(), expires_at_ms: 0 };
+        let max_length = MAX_BATCH_LENGTH.min(MAX_BATCH_BYTES / largest.get_encoded_size());
+        check_range("load.batches.length", f64::from(batches.length), 1.0..=max_length as f64)?;
+        let max_rate = MAX_RATE.min(MAX_BATCHES_PER_SECOND * f64::from(batches.length));
+        check_range("load.batches.transactions_per_second", batches.transactions_per_second, 1.0..=max_rate)?;
+        let Some(entries) = &batches.entries else { return Ok(()) };
+        require(!entries.is_empty(), "load.batches.entries", "must not be empty")?;
+        let highest = entries.iter().max().map(|&entry| f64::from(entry));
+        check_range("load.batches.entries", highest, 0.0..=(self.validators - 1) as f64)
     }
 
     fn validate_occurrences(&self, key: &str, fault: &Fault) -> Result<(), KeyError> {

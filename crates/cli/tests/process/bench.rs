@@ -599,3 +599,15 @@ fn clients_use_followers_and_probes_cover_them() {
     }
     assert_eq!((refusing_nodes, has_refused_probe), ([4, 5].into(), true));
 }
+
+#[test]
+fn every_transaction_of_a_batch_is_completed_refused_or_timed_out() {
+    let bench = Bench::new(r#"{ kind = "kill", target.validator = 3 }"#);
+    let batches = "--set load.batches={transactions_per_second=2000,length=100,entries=[0,1,2,3]}";
+    let summary = bench.run(&format!("--set deadline_ms=8000 {batches}")).batches.unwrap();
+    assert_eq!(summary.scheduled, 6000);
+    assert_eq!(summary.scheduled, summary.completed + summary.refused + summary.timed_out);
+    // A quarter goes to the validator that is down, without a failover.
+    assert_eq!(summary.refusal_reasons["unreachable"], 1500, "{summary:?}");
+    assert!((1..=4500).contains(&summary.completed) && summary.latency_ms.p99.is_none(), "{summary:?}");
+}
