@@ -108,7 +108,22 @@ pub(crate) async fn submit_to_pool(
                 host.ensure_ready().and(Err(Refusal::Overloaded.into()))
             }
             Some(host) => {
-                host.submit_transactions(submissions, client, request_body, &api.commands, deadline).await
+                let keys =
+                    Vec::from_iter(submissions.iter().map(|own| (own.id, own.transaction.expires_at_ms)));
+                let results = host
+                    .submit_transactions(submissions, client, request_body, &api.commands, deadline)
+                    .await?;
+                // CheckTx rejects a resent transaction whose first copy was executed while the check waited.
+                let progress = api.ledger.get_progress();
+                let accept_if_final = |(result, (id, expires_at_ms)): (Result<()>, _)| {
+                    result.or_else(|error| {
+                        match api.ledger.find_transaction(&progress, &id, Some(expires_at_ms)) {
+                            Ok(Lookup::Found(_)) => Ok(()),
+                            _ => Err(error),
+                        }
+                    })
+                };
+                Ok(results.into_iter().zip(keys).map(accept_if_final).collect())
             }
             None => {
                 let build_command = |reply| Command::Submit { submissions, client, request_body, reply };

@@ -12,6 +12,7 @@ A query returns the number of executed transactions. The files in DIRECTORY are:
     blocks      The state: `HEIGHT TRANSACTION_COUNT APP_HASH` for each Commit. The hash covers all requests.
     violations  The calls that ABCI does not allow at their time.
     diverge     While it exists, blocks get another `app_hash`.
+    delay       A CheckTx that finds it renames it to `delaying`, waits for the removal of that, and returns code 2.
     kill        `STAGE CALL PID`. At that call, the file is removed and PID gets SIGKILL. PID 0 is the application.
                 STAGE is `before` or `after` the call's effect on the state.
 """
@@ -30,6 +31,7 @@ from pathlib import Path
 # By the field number in Request. That in Response is one higher.
 CALLS = {2: "Flush", 3: "Info", 5: "InitChain", 6: "Query", 8: "CheckTx", 11: "Commit", 20: "FinalizeBlock"}
 SLOW_TRANSACTION_S = 0.01
+POLL_INTERVAL_S = 0.01
 
 Fields = list[tuple[int, int | bytes]]
 
@@ -122,6 +124,11 @@ class Application:
             case "CheckTx" | "Recheck":
                 self.require_condition(call == "CheckTx" or not self.has_new_check, "a recheck after a new check")
                 self.has_new_check, self.has_unflushed_check = call == "CheckTx", True
+                if (self.directory / "delay").exists():
+                    marker = (self.directory / "delay").rename(self.directory / "delaying")
+                    while marker.exists():
+                        time.sleep(POLL_INTERVAL_S)
+                    return [(1, 2)]
                 return [(5, len(dict(decode_fields(request)).get(1, b"")))]
             case "FinalizeBlock":
                 return self.finalize_block(request)

@@ -1,6 +1,6 @@
 //! Kills, divergence and crashing blocks, with an application that checks the order of its calls.
 
-use std::{fs, time::SystemTime};
+use std::{fs, thread, time::SystemTime};
 
 use serde_json::{Value, json};
 use tiercert_types::{ApplicationState, Level, SKIPPED_CODE, State, Transaction};
@@ -167,6 +167,21 @@ fn lost_data_directory_repeats_no_block_and_loses_no_result() {
     for index in [1, FOLLOWER] {
         nodes.verify_result(nodes.send_with_retries(index, &path, None), &transaction, Level::Full);
     }
+}
+
+#[test]
+fn resent_transaction_that_becomes_final_during_its_check_is_not_rejected() {
+    let nodes = ApplicationCluster::start_test_application(-1);
+    let (transaction, marker) = (build_transaction("resent"), nodes.get_path(1, "application/delaying"));
+    let (url, body) = (nodes.get_url(1, "/v1/transactions?wait=full&timeout_ms=60000"), json!(transaction));
+    fs::write(nodes.get_path(1, "application/delay"), "").unwrap();
+    let resend = thread::spawn(move || send_request(&url, Some(&body)));
+    wait_for("the check", || marker.exists().then_some(()));
+    let height = nodes.finalize_transaction(&transaction)["finality"]["header"]["height"].as_u64().unwrap();
+    wait_for_status(&nodes.cluster.get_api_url(1), |status| status.full_height >= height);
+    fs::remove_file(marker).unwrap();
+    let (status, proof) = resend.join().unwrap();
+    assert_eq!((status, &proof["id"]), (200, &json!(transaction.compute_id())), "{proof}");
 }
 
 #[test]
