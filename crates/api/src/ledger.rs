@@ -457,7 +457,12 @@ impl Ledger {
         })
     }
 
-    pub(crate) fn get_saved(&self) -> Option<SavedCertificate> {
+    /// Returns the start of the epoch of [`Self::get_epoch_info`], unless that is epoch 0.
+    pub fn get_epoch_start(&self) -> Option<Arc<EpochStart>> {
+        self.chain.lock().epoch_starts.last().cloned()
+    }
+
+    pub fn get_saved(&self) -> Option<SavedCertificate> {
         self.chain.lock().saved.clone()
     }
 

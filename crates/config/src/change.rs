@@ -1,19 +1,16 @@
-//! From roster files and settings to the file of a change, and the secrets that a change needs.
+//! From roster files and settings to the file of a change.
 
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::{Change, RosterEntry};
 use tiercert_types::{EpochInfo, Genesis, rules::Check};
 
 use crate::{
-    Error, NodeConfig, Result,
+    Error, Result,
     file::{PUBLIC_MODE, create_file, encode_json},
     genesis::check_transport_key,
-    keys::ShareFile,
     read_json, read_roster,
-    setup::read_keys,
     spelling::{check_address_spellings, check_new_address, check_region_spellings},
 };
 
@@ -27,22 +24,6 @@ pub struct ChangeRequest {
     pub new_group_key: bool,
     pub refresh_shares: bool,
     pub protocol_version: Option<u32>,
-}
-
-/// The secrets with which a node takes part in a change.
-pub struct CeremonyKeys {
-    pub vote_secret: VoteSecret,
-    /// The share of a validator of the genesis.
-    pub dealt_share: Option<ShareSecret>,
-}
-
-impl CeremonyKeys {
-    /// Returns `None` for a follower without keys.
-    pub fn read(config: &NodeConfig) -> Result<Option<Self>> {
-        let dealt_share =
-            config.share_key.as_deref().map(ShareFile::read).transpose()?.map(|file| file.share_secret);
-        Ok(read_keys(config)?.map(|keys| Self { vote_secret: keys.vote_secret, dealt_share }))
-    }
 }
 
 /// Returns the valid change of `current` that `request` describes.

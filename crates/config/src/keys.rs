@@ -151,10 +151,19 @@ impl Keys {
     }
 
     pub(crate) fn read(vote_path: &Path, transport_path: &Path) -> Result<Self> {
-        let VoteFile { vote_secret } = read_secret(vote_path, "vote key")?;
-        let TransportFile { transport_secret } = read_secret(transport_path, "transport key")?;
-        Ok(Self { vote_secret, transport_secret })
+        Ok(Self {
+            vote_secret: read_vote_secret(vote_path)?,
+            transport_secret: read_transport_secret(transport_path)?,
+        })
     }
+}
+
+pub(crate) fn read_vote_secret(path: &Path) -> Result<VoteSecret> {
+    read_secret(path, "vote key").map(|VoteFile { vote_secret }| vote_secret)
+}
+
+pub(crate) fn read_transport_secret(path: &Path) -> Result<TransportSecret> {
+    read_secret(path, "transport key").map(|TransportFile { transport_secret }| transport_secret)
 }
 
 impl ShareFile {

@@ -17,6 +17,7 @@ mod joiner;
 mod keys;
 mod node;
 mod roster;
+mod secrets;
 mod setup;
 mod spelling;
 mod vote_log;
@@ -24,7 +25,7 @@ mod vote_log;
 pub use address::{AddressChange, change_address};
 pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
-pub use change::{CeremonyKeys, ChangeRequest, create_change, read_change, write_change};
+pub use change::{ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};
 pub use file::{
     read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
@@ -35,9 +36,10 @@ pub use joiner::{install_joiner, install_roster_entry};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use roster::read_roster;
+pub use secrets::{CeremonyKeys, NodeKeys, erase_file, erase_keys};
 pub use setup::{
-    FollowerSetup, InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator,
-    install_validator, load_node, load_validator, read_keys,
+    InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,
+    load_node, load_validator,
 };
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;

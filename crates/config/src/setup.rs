@@ -14,7 +14,7 @@ use tiercert_crypto::{BlsScheme, ShareSecret};
 use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
-    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, Result,
+    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, NodeKeys, Result,
     address::derive_listen_address,
     file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
     genesis::{check_chain_id, check_possession, check_public_keys},
@@ -33,17 +33,15 @@ pub struct ValidatorSetup {
     pub transport_seed: [u8; 32],
 }
 
-pub struct FollowerSetup {
+/// All that a node needs to start in any role.
+pub struct NodeSetup {
     /// Its paths are resolved.
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
-    pub keys: Option<Keys>,
-}
-
-/// The role in which a node starts.
-pub enum NodeSetup {
-    Validator(Box<ValidatorSetup>),
-    Follower(Box<FollowerSetup>),
+    pub keys: Option<NodeKeys>,
+    /// Why the share or the transport key of a validator of the genesis cannot serve in epoch 0. A later epoch may have
+    /// replaced either.
+    pub genesis_key_error: Option<Error>,
 }
 
 #[derive(Clone, Debug)]
@@ -72,31 +70,41 @@ pub struct Initialization {
 /// Reads a node's configuration, genesis and secrets. The pinned `chain_id` stands in for a repeated check
 /// of the proofs of possession, and no other validator's key is decoded.
 pub fn load_node(config_path: &Path) -> Result<NodeSetup> {
+    let (config, genesis) = read_translated_genesis(config_path)?;
+    let keys = NodeKeys::read(&config)?;
+    let mut genesis_key_error = None;
+    if let Some((index, keys)) = config.index.zip(keys.as_ref().filter(|keys| keys.secrets.is_some())) {
+        genesis_key_error = read_share_and_load_secrets(config.clone(), genesis.clone()).err();
+        if let Some(error) =
+            genesis_key_error.take_if(|_| genesis.validators[index as usize].vote_key != keys.vote_key)
+        {
+            return Err(error);
+        }
+    }
+    Ok(NodeSetup { config, genesis, keys, genesis_key_error })
+}
+
+/// As [`load_node`], for a validator of the genesis in epoch 0.
+pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
+    let (config, genesis) = read_translated_genesis(config_path)?;
+    if config.index.is_none() {
+        return Err(Error::reject_file(config_path, "this is the configuration of a follower"));
+    }
+    read_share_and_load_secrets(config, genesis)
+}
+
+fn read_translated_genesis(config_path: &Path) -> Result<(NodeConfig, Arc<Genesis>)> {
     let (config, mut genesis) = read_config_and_genesis(config_path)?;
     for entry in &mut genesis.validators {
         entry.address = config.development.translate_address(&entry.address, entry.index);
     }
-    let genesis = Arc::new(genesis);
-    Ok(match config.share_key.as_deref().map(ShareFile::read).transpose()? {
-        Some(share) => NodeSetup::Validator(Box::new(load_secrets(config, genesis, share.share_secret)?)),
-        None => NodeSetup::Follower(Box::new(FollowerSetup { keys: read_keys(&config)?, config, genesis })),
-    })
+    Ok((config, Arc::new(genesis)))
 }
 
-/// As [`load_node`], for a validator of the genesis.
-pub fn load_validator(config_path: &Path) -> Result<ValidatorSetup> {
-    match load_node(config_path)? {
-        NodeSetup::Validator(setup) => Ok(*setup),
-        NodeSetup::Follower(_) => {
-            Err(Error::reject_file(config_path, "this is the configuration of a follower"))
-        }
-    }
-}
-
-/// Returns `None` for a follower without keys.
-pub fn read_keys(config: &NodeConfig) -> Result<Option<Keys>> {
-    let paths = config.vote_key.as_ref().zip(config.transport_key.as_ref());
-    paths.map(|(vote_path, transport_path)| Keys::read(vote_path, transport_path)).transpose()
+fn read_share_and_load_secrets(config: NodeConfig, genesis: Arc<Genesis>) -> Result<ValidatorSetup> {
+    let share =
+        ShareFile::read(config.share_key.as_ref().expect("a configuration with index has share_key"))?;
+    load_secrets(config, genesis, share.share_secret)
 }
 
 /// Applies the option `--data-dir` of a node in `directory`.

@@ -5,7 +5,7 @@ use std::{os::unix::fs::MetadataExt, path::Path};
 use tiercert_storage::{Owner, Writer};
 use tiercert_types::{DurableState, Height, ValidatorIndex};
 
-use crate::{Error, NodeConfig, Result, read_genesis, setup::read_keys};
+use crate::{Error, NodeConfig, NodeKeys, Result, read_genesis};
 
 /// Marks the log as a copy, from which the validator never resumes. The floor file passes the mark on to any log
 /// that replaces this one before it has recovered.
@@ -90,9 +90,9 @@ fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
     let log_owner = match config.index {
         Some(index) => ValidatorIndex(index).into(),
         None => {
-            let keys = read_keys(config)?
+            let keys = NodeKeys::read(config)?
                 .ok_or_else(|| Error::reject_file(path, "a follower without keys has no vote log"))?;
-            Owner::from_vote_key(&read_genesis(&config.genesis)?, &keys.vote_secret.get_public_key())
+            Owner::from_vote_key(&read_genesis(&config.genesis)?, &keys.vote_key)
         }
     };
     let (writer, _, state) = tiercert_storage::open(path, config.chain_id, log_owner)?;

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height};
+use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height, Member};
 
 use crate::{
     approval::{Approvals, Proposal},
@@ -141,6 +141,11 @@ impl Ceremony {
     /// Returns the next epoch once a change is ready. It never changes afterwards.
     pub fn get_next_epoch(&self) -> Option<Arc<EpochInfo>> {
         self.ready_height.and(self.session.as_ref()?.next_epoch.clone())
+    }
+
+    /// Returns the roster of the next epoch, once the content of a valid change is final.
+    pub fn get_next_members(&self) -> Option<&[Member]> {
+        Some(&self.state.progress.as_ref()?.plan.draft.members)
     }
 
     /// Returns the latest checkpoint. It follows the chain until a change starts, and then stays at that start.

@@ -148,6 +148,11 @@ impl Network {
         }
     }
 
+    /// Ends the registration that [`Self::next_event`] made, which would cost a wake-up for each packet.
+    pub fn leave_runtime(&mut self) {
+        self.readiness = None;
+    }
+
     /// Drives the network for at most about 1 ms, without waiting.
     pub fn try_next_event(&mut self) -> Option<Event> {
         self.engine.get_mut().poll_event()

@@ -17,6 +17,11 @@ impl DrainRequests {
         self.replies.push(reply);
     }
 
+    /// A node that has left the validator set can stop at any time.
+    pub fn confirm_all(&mut self) {
+        self.replies.drain(..).for_each(|reply| drop(reply.send(Ok(Reply::Done))));
+    }
+
     /// Answers the commands once the trial has ended. If all were interrupted, returns the input that cancels it.
     pub fn poll_trial(&mut self, validator: &Validator) -> Option<Input<PeerId>> {
         if self.replies.is_empty() {

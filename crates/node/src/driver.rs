@@ -1,8 +1,7 @@
 //! The event loop of a validator: it feeds the protocol and executes its outputs.
 
 use std::{
-    sync::Arc,
-    task::{self, Poll, Waker},
+    task::{self, Poll, Wake, Waker},
     time::{Duration, Instant},
 };
 
@@ -10,10 +9,10 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use tiercert_api::{Command, Submission};
 use tiercert_faults::FaultInjector;
-use tiercert_network::{EpochSettings, Event, Network, Priority};
-use tiercert_protocol::{Envelope, Input, Message, Output, Supervisor, SyncId, Validator};
+use tiercert_network::{Event, Priority};
+use tiercert_protocol::{Envelope, Input, Output, Supervisor, SyncId, Validator};
 use tiercert_types::{
-    Epoch, EpochInfo, Health, NotReadyReason, PeerId, Refusal,
+    PeerId, Record, Refusal,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::sync::mpsc;
@@ -24,11 +23,9 @@ use crate::{
     completion::Completion,
     control::{ControlCommand, Reply, Request},
     drain::DrainRequests,
-    epochs::StoredEpochs,
     force::ForceRequests,
-    history::History,
     node::{Channels, Node},
-    peers::PeerDirectory,
+    peer_service::PeerService,
     worker::Worker,
 };
 
@@ -40,18 +37,24 @@ const MAX_BATCH_DURATION: Duration = Duration::from_millis(5);
 pub struct Driver<'a> {
     pub node: &'a mut Node,
     pub supervisor: Supervisor,
-    pub epochs: Arc<StoredEpochs>,
+    pub service: &'a mut PeerService,
     /// The last sync of an earlier role. The supervisor numbers its own from 1.
     pub sync_offset: SyncId,
-    pub network: Network,
-    pub peers: PeerDirectory,
     /// Present only on a development network.
     pub faults: Option<FaultInjector>,
-    pub fault_settings: Faults,
     pub worker: Worker,
-    pub history: History,
     pub drain_requests: DrainRequests,
     pub force_requests: ForceRequests,
+    /// See [`Completion::EpochEnded`].
+    pub has_epoch_ended: bool,
+}
+
+#[derive(PartialEq)]
+pub enum Exit {
+    /// By a signal.
+    Stopped,
+    /// The node continues as a follower. The preliminary and full heights of its ledger are the tip of its log.
+    Left,
 }
 
 /// Handles one batch, and leaves a notification if more may be queued. Returns `None` if `channel` is closed.
@@ -85,9 +88,15 @@ fn handle_batch(mut handle_next: impl FnMut() -> Option<()>) {
 
 impl Driver<'_> {
     /// The thread blocks in the network's own `epoll`. See `journal/cpu-roofline.md` for the cost of a runtime.
-    pub fn run(&mut self, channels: &mut Channels) -> Result<()> {
+    pub fn run(
+        &mut self,
+        channels: &mut Channels,
+        first_inputs: impl Iterator<Item = Input<PeerId>>,
+    ) -> Result<Exit> {
+        self.apply_epoch();
+        first_inputs.for_each(|input| self.handle_input(input));
         let notifier = self.node.notifier.clone();
-        notifier.set_waker(self.network.get_waker());
+        notifier.set_waker(self.service.network.get_waker());
         let waker = Waker::from(notifier.clone());
         let mut context = task::Context::from_waker(&waker);
         // The first poll registers the waker with each channel.
@@ -106,15 +115,21 @@ impl Driver<'_> {
                 self.handle_input(input);
                 continue;
             }
-            if validator.map_or(is_stopping, Validator::is_shutdown_complete) {
-                return Ok(());
+            if validator.is_none() || self.has_epoch_ended {
+                self.drain_requests.confirm_all();
+                return Ok(if is_stopping { Exit::Stopped } else { Exit::Left });
             }
-            self.network.wait_for_work(self.node.clock.get_wake_instant(self.supervisor.get_deadline_us()));
+            if validator.is_some_and(Validator::is_shutdown_complete) {
+                return Ok(Exit::Stopped);
+            }
+            self.service
+                .network
+                .wait_for_work(self.node.clock.get_wake_instant(self.supervisor.get_deadline_us()));
             if notifier.take_notification() {
                 let [is_interrupted, is_terminated] =
                     channels.stop_signals.each_mut().map(|signal| signal.poll_recv(&mut context).is_ready());
                 if is_interrupted || (is_terminated && std::mem::replace(&mut is_stopping, true)) {
-                    return Ok(());
+                    return Ok(Exit::Stopped);
                 }
                 if is_terminated {
                     tracing::info!(
@@ -142,27 +157,38 @@ impl Driver<'_> {
                 if let Some(update) = self.node.ceremony.take_update() {
                     self.handle_input(Input::Ceremony(update));
                 }
-                if let Some(next) = self.node.ceremony.take_next_epoch() {
-                    self.admit_peers(Some(next.get_info()));
+                if let Some(next) = self.service.poll_next_epoch() {
                     self.handle_input(Input::NextEpoch(next));
                 }
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
                     .context("the HTTP server stopped")?;
             }
-            handle_batch(|| self.network.try_next_event().map(|event| self.handle_event(event)));
+            handle_batch(|| self.service.network.try_next_event().map(|event| self.handle_event(event)));
         }
     }
 
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Input(input) => self.handle_input(input),
+            Completion::JobFinished { first_epoch, result } if first_epoch == self.worker.first_epoch => {
+                self.handle_input(Input::JobFinished(result))
+            }
+            Completion::Packet { recipient, bytes, priority } => {
+                self.service.network.send(recipient, bytes, priority)
+            }
+            Completion::Repair(record @ Record::EpochStart(_)) => self.node.log.append(record),
+            Completion::EpochEnded(epoch) if epoch == self.supervisor.get_epoch_info().epoch => {
+                let status = self.node.ledger.get_status();
+                self.has_epoch_ended = status.preliminary_height == status.full_height;
+            }
+            // These are left from an earlier role or epoch.
+            Completion::JobFinished { .. } | Completion::Repair(_) | Completion::EpochEnded(_) => {}
             Completion::ReadableBlock(bytes) => {
                 self.supervisor.handle_loopback(bytes, self.node.clock.read());
                 self.execute_outputs()
             }
             Completion::FinalBlock { recipient, epoch, bytes } => {
                 self.handle_input(Input::FinalBlockSent { recipient, epoch, byte_count: bytes.len() });
-                self.network.send(recipient, bytes, Priority::Stored)
+                self.service.network.send(recipient, bytes, Priority::Stored)
             }
         }
     }
@@ -176,10 +202,7 @@ impl Driver<'_> {
             self.execute_outputs();
         }
         self.node.log.flush();
-        let Some(validator) = self.supervisor.get_validator_mut() else {
-            let health = Health { not_ready_reason: Some(NotReadyReason::Drained), ..Health::default() };
-            return self.node.ledger.set_health(&health, self.node.clock.get_instant(0));
-        };
+        let Some(validator) = self.supervisor.get_validator_mut() else { return };
         self.node.nonce_requests.send_replies(|| validator.take_nonce_receipt());
         self.node
             .ledger
@@ -187,33 +210,17 @@ impl Driver<'_> {
     }
 
     /// Adapts the network, the API and the fault injector to the supervisor's epoch.
-    pub fn apply_epoch(&mut self) {
+    fn apply_epoch(&mut self) {
         let (info, genesis) = (self.supervisor.get_epoch_info().clone(), self.node.genesis.clone());
         let identity = self.supervisor.get_validator().map(|validator| validator.get_identity().clone());
-        if identity.is_none() {
-            let dropped_transactions = self.supervisor.take_orphaned_transactions().len();
-            tracing::warn!(epoch = %info.epoch, dropped_transactions, "this node has left the validator set, and only serves its history");
-        }
         self.node.ledger.set_validator_index(identity.as_ref().map(|identity| identity.index));
-        self.network
-            .set_settings(EpochSettings::new(&info, Message::get_max_size(info.parameters.max_block_bytes)));
-        self.peers = PeerDirectory::new(&info);
-        self.admit_peers(None);
+        self.service.enter_epoch(info.clone());
         let identity = identity.filter(|_| genesis.development);
         self.faults =
             identity.map(|identity| FaultInjector::new((&*genesis).into(), info, identity, rand::random()));
-        self.set_faults(self.fault_settings.clone());
-    }
-
-    /// The addresses of the present epoch take precedence over those of the previous one and of `next`.
-    fn admit_peers(&mut self, next: Option<&Arc<EpochInfo>>) {
-        let current = self.supervisor.get_epoch_info();
-        let previous =
-            (current.epoch > Epoch::ZERO).then(|| self.epochs.read_info(current.epoch - 1)).flatten();
-        let epochs = previous.iter().chain(next).chain([current]);
-        self.network.set_peers(&self.peers.admit_members(epochs, &self.node.config.development));
-        self.network
-            .set_faults(&self.peers.list_blocked_ids(&self.fault_settings), self.fault_settings.delay_ms);
+        self.set_faults(self.service.faults.clone());
+        // The change of this epoch may be ready already.
+        self.node.notifier.wake_by_ref();
     }
 
     fn handle_input(&mut self, input: Input<PeerId>) {
@@ -222,6 +229,7 @@ impl Driver<'_> {
     }
 
     fn handle_event(&mut self, event: Event) {
+        let Some(event) = self.service.filter_event(event) else { return };
         let input = match event {
             Event::Message { from: sender, bytes } => {
                 if let Some(injector) = &mut self.faults
@@ -289,10 +297,9 @@ impl Driver<'_> {
         }
     }
 
-    pub fn set_faults(&mut self, faults: Faults) {
-        self.fault_settings = faults.clone();
+    fn set_faults(&mut self, faults: Faults) {
         self.node.set_clock_offset_us(faults.clock_offset_us);
-        self.network.set_faults(&self.peers.list_blocked_ids(&faults), faults.delay_ms);
+        self.service.set_faults(faults.clone());
         if let Some(injector) = &mut self.faults {
             injector.set_faults(faults);
         }
@@ -301,7 +308,7 @@ impl Driver<'_> {
     fn get_diagnostics(&mut self) -> Diagnostics {
         let (mut diagnostics, network) = (
             self.supervisor.get_validator().map(Validator::get_diagnostics).unwrap_or_default(),
-            self.network.get_statistics(),
+            self.service.network.get_statistics(),
         );
         let statistics = &mut diagnostics.statistics;
         statistics.connections = network.connections;
@@ -311,18 +318,19 @@ impl Driver<'_> {
         statistics.cross_region_bytes_sent = network.cross_region_bytes_sent;
         statistics.foreign_chain_handshakes = network.foreign_chain_handshakes;
         statistics.other_version_handshakes = network.other_version_handshakes;
-        statistics.duplicate_key_validators = self.peers.list_indices(&network.duplicate_key_peers);
-        let paths = self.network.list_peer_transports().into_iter().filter_map(|path| {
+        statistics.duplicate_key_validators =
+            self.service.directory.list_indices(&network.duplicate_key_peers);
+        let paths = self.service.network.list_peer_transports().into_iter().filter_map(|path| {
             Some(PeerPath {
-                peer: self.peers.find_index(path.peer)?.0,
+                peer: self.service.directory.find_index(path.peer)?.0,
                 uses_datagrams: path.uses_datagrams,
                 round_trip_us: path.round_trip.as_micros() as u64,
             })
         });
         statistics.transport = TransportStatistics {
             paths: paths.collect(),
-            fallback_validators: self.peers.list_indices(&network.fallback_peers),
-            other_parameter_validators: self.peers.list_indices(&network.other_parameter_peers),
+            fallback_validators: self.service.directory.list_indices(&network.fallback_peers),
+            other_parameter_validators: self.service.directory.list_indices(&network.other_parameter_peers),
             datagram_fallbacks: network.datagram_fallbacks,
             datagram_repairs: network.datagram_repairs,
             pacing_bytes_per_second: network.pacing_bytes_per_second,
@@ -344,10 +352,7 @@ impl Driver<'_> {
         while let Some(output) = self.take_output() {
             match output {
                 Output::Send { recipients, bytes, is_bulk } => {
-                    let priority = if is_bulk { Priority::Bulk } else { Priority::Control };
-                    recipients
-                        .into_iter()
-                        .for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));
+                    self.service.enqueue_message(recipients, &bytes, is_bulk)
                 }
                 Output::Loopback(bytes) => self.supervisor.handle_loopback(bytes, self.node.clock.read()),
                 Output::Append(record) => self.node.log.append(record),
@@ -357,9 +362,9 @@ impl Driver<'_> {
                     self.worker.submit(job, validator.get_identity().scheme.clone())
                 }
                 Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
-                    self.history.request_blocks(recipient, epoch, from_height, block_count);
+                    self.service.history.request_blocks(recipient, epoch, from_height, block_count);
                 }
-                Output::Peers(peers) => self.network.set_persistent_peers(&peers),
+                Output::Peers(peers) => self.service.network.set_persistent_peers(&peers),
                 Output::EpochEntered(start) => {
                     self.node.ledger.publish_epoch(start);
                     self.apply_epoch();
@@ -374,7 +379,7 @@ impl Driver<'_> {
                 Output::Saved(certificate) => self.node.ledger.publish_saved(certificate),
             }
         }
-        self.network.flush();
+        self.service.network.flush();
     }
 }
 

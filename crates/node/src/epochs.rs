@@ -2,22 +2,31 @@
 
 use std::sync::Arc;
 
-use tiercert_config::Keys;
-use tiercert_crypto::{BlsScheme, Claim, Verifier};
+use tiercert_crypto::{BlsScheme, Claim, TransportSecret, Verifier};
 use tiercert_protocol::{EpochSource, FullProof, NodeIdentity};
 use tiercert_storage::Reader;
-use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId};
+use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId, PublicKey, ValidatorIndex};
 
 use crate::ceremony::CeremonyThread;
 
 pub struct StoredEpochs {
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
-    pub keys: Keys,
+    pub vote_key: PublicKey,
+    pub transport_secret: TransportSecret,
     pub ceremony: CeremonyThread,
 }
 
 impl StoredEpochs {
+    pub fn get_own_id(&self) -> PeerId {
+        PeerId(self.transport_secret.get_public_key())
+    }
+
+    /// Returns `None` unless one entry of `info` has both keys of this node.
+    pub fn find_own_index(&self, info: &EpochInfo) -> Option<ValidatorIndex> {
+        info.find_index(self.get_own_id()).filter(|&index| info.members[index].vote_key == self.vote_key)
+    }
+
     pub fn read_info(&self, epoch: Epoch) -> Option<Arc<EpochInfo>> {
         match epoch {
             Epoch::ZERO => Some(Arc::new((&*self.genesis).into())),
@@ -28,8 +37,7 @@ impl StoredEpochs {
 
 impl EpochSource for StoredEpochs {
     fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
-        let Keys { vote_secret, transport_secret } = &self.keys;
-        let index = info.find_index(PeerId(transport_secret.get_public_key()))?;
+        let (index, vote_secret) = (self.find_own_index(info)?, self.ceremony.get_vote_secret()?);
         // No ceremony ends with a forced handover, which keeps the shares.
         let previous = self.read_info(info.epoch.saturating_sub(1));
         let dealt = previous.as_ref().filter(|previous| {
@@ -42,17 +50,10 @@ impl EpochSource for StoredEpochs {
         if share.is_none() {
             tracing::warn!(%epoch, "this validator has no threshold share, so it adds to no full certificate");
         }
-        BlsScheme::new(
-            self.genesis.chain_id,
-            info.clone(),
-            index,
-            vote_secret.clone(),
-            share,
-            transport_secret,
-        )
-        .inspect_err(|error| tracing::error!(%epoch, "this node cannot be a validator: {error}"))
-        .ok()
-        .map(|scheme| NodeIdentity { index, scheme: Arc::new(scheme) })
+        BlsScheme::new(self.genesis.chain_id, info.clone(), index, vote_secret, share, &self.transport_secret)
+            .inspect_err(|error| tracing::error!(%epoch, "this node cannot be a validator: {error}"))
+            .ok()
+            .map(|scheme| NodeIdentity { index, scheme: Arc::new(scheme) })
     }
 
     fn read_start(&self, epoch: Epoch) -> Option<Arc<EpochStart>> {

@@ -29,6 +29,8 @@ const IDLE_SYNC_INTERVAL: Duration = Duration::from_secs(2);
 struct Batch {
     records: Vec<Record>,
     sync_id: Option<SyncId>,
+    /// See [`Writer::request_segment`].
+    needs_segment: bool,
 }
 
 #[derive(Default)]
@@ -82,6 +84,10 @@ fn write_batches(
         for mut next in batches.try_iter().take(QUEUE_LENGTH) {
             batch.records.append(&mut next.records);
             batch.sync_id = batch.sync_id.max(next.sync_id);
+            batch.needs_segment |= next.needs_segment;
+        }
+        if batch.needs_segment {
+            writer.request_segment();
         }
         writer.append(&batch.records)?;
         progress.bytes_written.store(writer.get_bytes_written(), Relaxed);
@@ -140,6 +146,15 @@ impl LogWriter {
         self.send_batch(Some(sync_id));
     }
 
+    /// Has the next vote start a new file, for which no earlier backup can pass. A lost or copied log needs none: its
+    /// backup is never resumed, and a later segment would outdate a repeated copy of the original.
+    pub fn prepare_for_votes(&mut self) {
+        if !self.state.is_lost && !self.state.is_copy {
+            let records = std::mem::take(&mut self.records);
+            let _ = self.batches.send(Batch { records, sync_id: None, needs_segment: true });
+        }
+    }
+
     /// Makes buffered final blocks and epochs readable. Other records wait for the next sync, which saves a wake-up.
     pub fn flush(&mut self) {
         if self.records.iter().any(|record| matches!(record, Record::Final(_) | Record::EpochStart(_))) {
@@ -149,7 +164,11 @@ impl LogWriter {
 
     fn send_batch(&mut self, sync_id: Option<SyncId>) {
         // Sending fails only after a storage error, which `take_completed_sync` and `close` report.
-        let _ = self.batches.send(Batch { records: std::mem::take(&mut self.records), sync_id });
+        let _ = self.batches.send(Batch {
+            records: std::mem::take(&mut self.records),
+            sync_id,
+            needs_segment: false,
+        });
     }
 
     /// Returns the latest completed sync, if it is new. Fails after a storage error.

@@ -1,15 +1,20 @@
 //! The parts of a process that both roles use, and that outlast a change of the role.
 
-use std::{io, net::TcpListener, sync::Arc, thread::JoinHandle};
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+    thread::JoinHandle,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tiercert_api::{ApplicationHost, Command, Ledger};
 use tiercert_config::{CeremonyKeys, NodeConfig};
 use tiercert_storage::{Reader, Writer};
-use tiercert_types::{DurableState, Genesis, Height, TransactionIndex, ValidatorIndex};
+use tiercert_types::{DurableState, Genesis, Height, PublicKey, TransactionIndex, ValidatorIndex};
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, Handle},
     signal::unix::Signal,
     sync::{mpsc, oneshot},
 };
@@ -64,6 +69,9 @@ pub struct Node {
     pub notifier: Arc<Notifier>,
     pub completion_sender: mpsc::Sender<Completion>,
     pub nonce_requests: NonceRequests,
+    pub api_address: SocketAddr,
+    /// That of the `http` thread.
+    pub http_runtime: Handle,
     api_stop: oneshot::Sender<()>,
     api_thread: JoinHandle<io::Result<()>>,
 }
@@ -73,6 +81,7 @@ impl Node {
     pub fn start(
         config: NodeConfig,
         genesis: Arc<Genesis>,
+        (vote_key, secrets): (Option<PublicKey>, Option<CeremonyKeys>),
         store: Store,
         api_listener: TcpListener,
         stop_signals: [Signal; 2],
@@ -89,13 +98,13 @@ impl Node {
         let progress_file = start_scrub(reader.clone(), completion_sender.clone())?;
         let notifier = Arc::new(Notifier::default());
         let log = LogWriter::start(writer, durable_state, notifier.clone().into())?;
-        let keys = CeremonyKeys::read(&config)?;
         let files =
-            Arc::new(CeremonyFiles { directory: config.data_dir.clone(), chain_id: genesis.chain_id, keys });
+            Arc::new(CeremonyFiles { config: config.clone(), vote_key, secrets: RwLock::new(secrets) });
         let resources =
             Resources { genesis: genesis.clone(), reader: reader.clone(), ledger: ledger.clone(), files };
         let ceremony = CeremonyThread::start(resources, notifier.clone().into())?;
 
+        let api_address = api_listener.local_addr().context("cannot read the address of the API")?;
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let application =
             start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
@@ -114,7 +123,14 @@ impl Node {
         let (control_sender, control_commands) = mpsc::channel(1);
         api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
         let node = Self {
-            api_thread: spawn_thread("http", move || api_runtime.block_on(api))?,
+            api_address,
+            http_runtime: api_runtime.handle().clone(),
+            api_thread: spawn_thread("http", move || {
+                let result = api_runtime.block_on(api);
+                // A name resolution in progress must not delay the exit.
+                api_runtime.shutdown_background();
+                result
+            })?,
             damage: DamageMonitor::new(reader.clone(), progress_file),
             ceremony,
             clock: Clock::new(),

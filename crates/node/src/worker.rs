@@ -8,19 +8,20 @@ use std::sync::{
 
 use anyhow::Result;
 use tiercert_crypto::{Scheme, get_thread_cpu_time};
-use tiercert_protocol::{Input, Job};
-
+use tiercert_protocol::Job;
+use tiercert_types::Epoch;
 use tokio::sync::mpsc;
 
 use crate::completion::Completion;
 
 pub struct Worker {
+    pub first_epoch: Epoch,
     jobs: SyncSender<(Job, Arc<dyn Scheme>)>,
     combine_cpu_us: Arc<AtomicU64>,
 }
 
 impl Worker {
-    pub fn start(completions: mpsc::Sender<Completion>) -> Result<Self> {
+    pub fn start(first_epoch: Epoch, completions: mpsc::Sender<Completion>) -> Result<Self> {
         let (jobs, receiver) = sync_channel::<(Job, Arc<dyn Scheme>)>(1);
         let combine_cpu_us = Arc::new(AtomicU64::new(0));
         let counter = combine_cpu_us.clone();
@@ -29,12 +30,12 @@ impl Worker {
                 let start = get_thread_cpu_time();
                 let result = job.run(&*scheme);
                 counter.fetch_add((get_thread_cpu_time() - start).as_micros() as u64, Relaxed);
-                if completions.blocking_send(Completion::Input(Input::JobFinished(result))).is_err() {
+                if completions.blocking_send(Completion::JobFinished { first_epoch, result }).is_err() {
                     return;
                 }
             }
         })?;
-        Ok(Self { jobs, combine_cpu_us })
+        Ok(Self { first_epoch, jobs, combine_cpu_us })
     }
 
     pub fn submit(&self, job: Job, scheme: Arc<dyn Scheme>) {

@@ -67,7 +67,7 @@ pub use message::{
 };
 pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;
-pub use supervisor::{Envelope, Supervisor};
+pub use supervisor::{Envelope, Standby, Supervisor};
 pub use tiercert_consensus::BlockId;
 pub use time::Time;
 pub use validator::Validator;

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use clap::{Args, Subcommand};
 use tiercert_client::{Client, Options};
 use tiercert_config::{
-    CeremonyKeys, ChangeRequest, NodeConfig, create_change, read_change, read_genesis, write_change,
+    ChangeRequest, NodeConfig, NodeKeys, create_change, read_change, read_genesis, write_change,
 };
 use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary, RegionMargin};
 use tiercert_node::control::{Request, send_request};
@@ -161,7 +161,7 @@ async fn propose_change(arguments: ProposeArguments) -> anyhow::Result<()> {
 
 async fn approve_change(arguments: ApproveArguments) -> anyhow::Result<()> {
     let config = NodeConfig::read(&arguments.config)?;
-    let keys = CeremonyKeys::read(&config)?.ok_or_else(|| {
+    let keys = NodeKeys::read(&config)?.and_then(|keys| keys.secrets).ok_or_else(|| {
         BadInput::wrap(anyhow!(
             "{} has no vote_key: only a validator can approve",
             arguments.config.display()

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_dkg::{CeremonyStatus, Step};
-use tiercert_types::{GenesisValidator, State};
+use tiercert_types::{GenesisValidator, Role, State};
 
 use crate::support::{TestCluster, create_transaction, send_request, wait_for, wait_for_status};
 
@@ -153,6 +153,6 @@ fn joiner_behind_a_follower_votes_and_leaves_and_a_lost_share_is_derived_again()
     wait_for_change(&cluster, |status| status.epoch.0 == 2);
     cluster.workspace.run(&format!("submit --text payment --level saved {connection}"));
     wait_for_status(&format!("http://{joiner_address}"), |status| {
-        status.state != State::Ready && !status.voting
+        (status.state, status.role, status.voting) == (State::Ready, Role::Follower, false)
     });
 }

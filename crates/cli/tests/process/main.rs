@@ -6,6 +6,7 @@ mod bench;
 mod bench_changes;
 mod catch_up;
 mod ceremony;
+mod changes;
 mod development;
 mod devnet;
 mod disk_faults;

@@ -1,21 +1,23 @@
 //! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain.
 
-use std::{fs, io, path::PathBuf};
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_config::{CeremonyKeys, replace_public_file};
-use tiercert_crypto::ShareSecret;
+use parking_lot::RwLock;
+use tiercert_config::{CeremonyKeys, NodeConfig, erase_file, erase_keys, replace_public_file};
+use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::{ApprovedChange, Checkpoint};
 use tiercert_types::{Epoch, EpochInfo, Hash, PublicKey};
 
 const APPROVAL_FILE: &str = "ceremony.approval";
 
 pub struct CeremonyFiles {
-    pub directory: PathBuf,
-    pub chain_id: Hash,
+    pub config: NodeConfig,
     /// `None` on a follower without keys.
-    pub keys: Option<CeremonyKeys>,
+    pub vote_key: Option<PublicKey>,
+    /// `None` also once they are erased.
+    pub secrets: RwLock<Option<CeremonyKeys>>,
 }
 
 fn format_checkpoint_name(epoch: Epoch) -> String {
@@ -30,14 +32,15 @@ fn format_share_name(share_keys: &[PublicKey]) -> String {
 impl CeremonyFiles {
     /// Returns `None` unless `info` lists this node's vote key.
     pub fn find_share_keys<'a>(&self, info: &'a EpochInfo) -> Option<&'a [PublicKey]> {
-        let vote_key = self.keys.as_ref()?.vote_secret.get_public_key();
+        let vote_key = self.vote_key?;
         Some(&info.members.iter().find(|member| member.vote_key == vote_key)?.share_keys)
     }
 
     /// Returns this node's share in the epoch `info`, checked against its share keys.
     pub fn read_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
+        let secrets = self.secrets.read();
         let (CeremonyKeys { vote_secret, dealt_share }, share_keys) =
-            (self.keys.as_ref()?, self.find_share_keys(info)?);
+            (secrets.as_ref()?, self.find_share_keys(info)?);
         dealt_share.clone().filter(|share| share.get_public_keys() == share_keys).or_else(|| {
             let sealed = self.read_value::<Vec<_>>(&format_share_name(share_keys));
             vote_secret
@@ -47,9 +50,27 @@ impl CeremonyFiles {
 
     /// The file is encrypted with the vote key, because operators copy data directories to other nodes.
     pub fn write_share(&self, share: &ShareSecret) -> Result<()> {
-        let sealed =
-            self.keys.as_ref().expect("only a node with keys has a share").vote_secret.seal_share(share);
+        let sealed = self.get_vote_secret().expect("only a node with keys has a share").seal_share(share);
         self.write_value(&format_share_name(&share.get_public_keys()), &sealed)
+    }
+
+    pub fn get_vote_secret(&self) -> Option<VoteSecret> {
+        Some(self.secrets.read().as_ref()?.vote_secret.clone())
+    }
+
+    /// Erases the vote key and all shares, in memory and on disk.
+    pub fn erase_secrets(&self) -> Result<()> {
+        *self.secrets.write() = None;
+        let directory = &self.config.data_dir;
+        for entry in
+            fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))?
+        {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "share") {
+                erase_file(&path)?;
+            }
+        }
+        Ok(erase_keys(&self.config, self.vote_key.expect("only a node with keys has secrets"))?)
     }
 
     pub fn read_checkpoint(&self, epoch: Epoch) -> Result<Option<Checkpoint>> {
@@ -70,7 +91,7 @@ impl CeremonyFiles {
 
     /// Returns `None` if the file is absent, is damaged or belongs to another chain.
     fn read_value<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>> {
-        let path = self.directory.join(name);
+        let path = self.config.data_dir.join(name);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
@@ -84,10 +105,10 @@ impl CeremonyFiles {
     fn write_value(&self, name: &str, value: &impl BorshSerialize) -> Result<()> {
         let content = borsh::to_vec(value)?;
         let bytes = [&self.compute_checksum(name, &content).0, &content[..]].concat();
-        Ok(replace_public_file(&self.directory.join(name), &bytes)?)
+        Ok(replace_public_file(&self.config.data_dir.join(name), &bytes)?)
     }
 
     fn compute_checksum(&self, name: &str, content: &[u8]) -> Hash {
-        Hash::compute(&[&self.chain_id.0, name.as_bytes(), content])
+        Hash::compute(&[&self.config.chain_id.0, name.as_bytes(), content])
     }
 }

@@ -20,6 +20,8 @@ pub struct NodeCondition {
     pub is_synced: bool,
     /// Its vote log is neither lost nor a copy.
     pub has_current_log: bool,
+    /// The node is a follower, so `is_synced` rests on a saved block that covers one of its nonces.
+    pub is_follower: bool,
 }
 
 impl From<&Health> for NodeCondition {
@@ -27,6 +29,7 @@ impl From<&Health> for NodeCondition {
         Self {
             is_synced: health.not_ready_reason != Some(NotReadyReason::CatchingUp),
             has_current_log: matches!(health.vote_log, VoteLogState::Confirmed | VoteLogState::Unconfirmed),
+            is_follower: false,
         }
     }
 }

@@ -7,10 +7,10 @@ mod runner;
 use std::{sync::Arc, task::Waker};
 
 use anyhow::Result;
-use tiercert_crypto::ShareSecret;
+use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::ApprovedChange;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
-use tiercert_types::{Block, EpochInfo};
+use tiercert_types::{Block, Epoch, EpochInfo};
 use tokio::sync::oneshot;
 
 pub use self::{files::CeremonyFiles, mailbox::NodeCondition, runner::Resources};
@@ -57,9 +57,20 @@ impl CeremonyThread {
         self.mailbox.state.lock().update.take()
     }
 
-    /// The share of that epoch is stored by then.
-    pub fn take_next_epoch(&self) -> Option<NextEpoch> {
-        self.mailbox.state.lock().next_epoch.take()
+    /// Returns the epoch after `current`, once its change is ready and its share is stored.
+    pub fn find_next_epoch(&self, current: Epoch) -> Option<NextEpoch> {
+        self.mailbox
+            .state
+            .lock()
+            .next_epoch
+            .as_ref()
+            .filter(|next| next.get_info().epoch == current + 1)
+            .cloned()
+    }
+
+    /// Returns `None` on a follower without keys, and once the keys are erased.
+    pub fn get_vote_secret(&self) -> Option<VoteSecret> {
+        self.files.get_vote_secret()
     }
 
     /// Returns this node's share in the epoch `info`, whose preceding blocks must be stored or published.

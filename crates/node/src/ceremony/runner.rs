@@ -61,6 +61,15 @@ impl Resources {
         low
     }
 
+    /// A damaged epoch counts as one that does not list this node.
+    fn has_left_before(&self, current: &EpochInfo) -> bool {
+        let is_listed = |info: &EpochInfo| self.files.find_share_keys(info).is_some();
+        let mut earlier_epochs = Epoch::ZERO.iter_through(current.epoch).rev().skip(1);
+        self.files.secrets.read().is_some()
+            && !is_listed(current)
+            && earlier_epochs.any(|epoch| self.read_epoch(epoch).is_ok_and(|(info, _)| is_listed(&info)))
+    }
+
     /// Returns the epoch of the log, or if this node lacks its share there, the epoch whose ceremony dealt that.
     fn find_first_epoch(&self) -> Result<Epoch> {
         let (latest, _) = self.read_epoch(self.reader.get_epoch())?;
@@ -107,6 +116,8 @@ struct Runner<'a> {
     first_height: Height,
     ceremony: Ceremony,
     participant: Option<Participant>,
+    /// An earlier epoch lists this node's vote key, and this one does not.
+    has_left: bool,
     /// The approval of an earlier process. It is submitted after the replay.
     stored_approval: Option<ApprovedChange>,
     submission: Option<Submission>,
@@ -125,15 +136,15 @@ impl<'a> Runner<'a> {
         mailbox.modify_state(|state| state.derived_epoch = state.derived_epoch.max(Some(epoch)));
         let create_checkpoint = || Checkpoint::new(epoch, resources.skip_old_blocks(first_height));
         let (checkpoint, directory) =
-            (files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint), files.directory.clone());
+            (files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint), files.config.data_dir.clone());
         Ok(Self {
             resources,
             mailbox,
             first_height,
             participant: files
-                .keys
-                .as_ref()
-                .map(|keys| Participant::new(keys.vote_secret.clone(), files.read_share(&info))),
+                .get_vote_secret()
+                .map(|secret| Participant::new(secret, files.read_share(&info))),
+            has_left: resources.has_left_before(&info),
             stored_approval: files.read_approval()?,
             submission: None,
             stored_checkpoint_height: checkpoint.next_height,
@@ -237,8 +248,35 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
+    /// Whether a leaver's keys can serve no further. An old saved certificate is not enough, because a later epoch or a
+    /// running change may list them again.
+    fn must_erase_keys(&self) -> bool {
+        let (Resources { ledger, files, .. }, epoch) =
+            (self.resources, self.ceremony.get_current_epoch().epoch);
+        let NodeCondition { is_synced, is_follower, .. } = self.mailbox.state.lock().condition;
+        let mut next_members = self.ceremony.get_next_members().into_iter().flatten();
+        self.has_left
+            && self.participant.is_some()
+            && is_synced
+            && is_follower
+            && ledger.get_epoch_info().epoch == epoch
+            && ledger.get_saved().is_some_and(|saved| saved.epoch == epoch)
+            && !next_members.any(|member| Some(member.vote_key) == files.vote_key)
+    }
+
     /// Follows the newest block.
     fn publish_state(&mut self) -> Result<()> {
+        if self.must_erase_keys() {
+            self.participant = None;
+            match self.resources.files.erase_secrets() {
+                Ok(()) => tracing::warn!(
+                    "the new validators have saved a block, so the vote key and the shares are erased: erase their backups"
+                ),
+                Err(error) => {
+                    tracing::error!("erase the vote key, the shares and their backups yourself: {error:#}")
+                }
+            }
+        }
         let (ceremony, status) = (&self.ceremony, self.ceremony.get_status());
         self.resources.ledger.set_change_status(&status);
         if let Some(change) = &status.change
@@ -255,7 +293,7 @@ impl<'a> Runner<'a> {
         }
         let mut own_chunks =
             self.submission.as_ref().map_or(Vec::new(), |submission| submission.collect_chunks(ceremony));
-        let NodeCondition { is_synced, has_current_log } = self.mailbox.state.lock().condition;
+        let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
             let has_history = self.resources.reader.get_damaged_ranges().is_empty();
             let eligibility =

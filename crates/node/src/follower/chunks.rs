@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tiercert_client::Endpoints;
 use tiercert_dkg::{Chunk, ChunkBatch, ChunkId};
 use tiercert_protocol::CeremonyUpdate;
 use tiercert_types::Height;
+
+use crate::upstreams::Upstreams;
 
 /// After this many blocks, the chunks that are not final go to the next upstream.
 const TIMEOUT_BLOCK_COUNT: u64 = 12;
@@ -38,12 +39,8 @@ impl ChunkSender {
     }
 }
 
-pub async fn post_batch(upstreams: &Endpoints, upstream: usize, batch: ChunkBatch) {
-    let (upstream, bytes) = (
-        upstream % upstreams.get_count(),
-        borsh::to_vec(&batch).expect("encoding into a vector cannot fail"),
-    );
-    if let Err(failure) = upstreams.post_chunks(upstream, &const_hex::encode(bytes), POST_TIMEOUT).await {
+pub async fn post_batch(upstreams: &Upstreams, upstream: usize, batch: ChunkBatch) {
+    if let Err(failure) = upstreams.post_chunks(upstream, &batch, POST_TIMEOUT).await {
         tracing::debug!(upstream, %failure, "an upstream did not accept chunks of the key ceremony");
     }
 }

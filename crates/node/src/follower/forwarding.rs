@@ -1,21 +1,18 @@
 //! Forwards the submissions of a follower's clients.
 
-use std::time::Duration;
-
 use tiercert_api::{Admissions, Submission};
-use tiercert_client::{Endpoints, Failure};
-use tiercert_types::{ClientId, Hash, Refusal};
+use tiercert_client::Failure;
+use tiercert_types::{ClientId, Refusal};
+
+use crate::upstreams::Upstreams;
 
 /// The most requests in progress. Each holds one connection to an upstream.
 pub const MAX_FORWARD_COUNT: usize = 1024;
-/// The API gives the protocol thread 2 s for a reply, so a working upstream answers within this time.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
 /// These attempts end within the default timeout of a submission.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// The transactions of one request.
 pub struct Forward {
-    pub chain_id: Hash,
     pub submissions: Vec<Submission>,
     pub client: ClientId,
 }
@@ -23,8 +20,8 @@ pub struct Forward {
 impl Forward {
     /// Tries `first_upstream`, and the next ones with the transactions that have failed. An overloaded one is not
     /// bypassed, so that a client's transactions stay in order. No other refusal is passed on, since the upstream may lie.
-    pub async fn send_to_upstreams(self, upstreams: &Endpoints, first_upstream: usize) -> Admissions {
-        let Self { chain_id, submissions, client } = self;
+    pub async fn send_to_upstreams(self, upstreams: &Upstreams, first_upstream: usize) -> Admissions {
+        let Self { submissions, client } = self;
         let (upstream_count, mut admissions) =
             (upstreams.get_count(), vec![Err(Refusal::NoUpstream); submissions.len()]);
         for offset in 0..upstream_count.min(MAX_ATTEMPT_COUNT) {
@@ -46,13 +43,10 @@ impl Forward {
                     Refusal::NoUpstream
                 }
             };
-            match upstreams
-                .forward_batch(upstream, &chain_id, &transactions, client.into(), FORWARD_TIMEOUT)
-                .await
-            {
+            match upstreams.forward_batch(upstream, &transactions, client).await {
                 Ok(answers) => {
                     for (result, answer) in results.into_iter().zip(answers) {
-                        *result = answer.map(drop).map_err(convert_failure);
+                        *result = answer.map_err(convert_failure);
                     }
                 }
                 Err(failure) => {

@@ -3,6 +3,7 @@
 mod chunks;
 mod forwarding;
 mod repair;
+mod standby;
 
 use std::{future::poll_fn, pin::pin, time::Duration};
 
@@ -14,45 +15,55 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 use tiercert_api::Command;
-use tiercert_client::{Endpoints, Failure};
+use tiercert_client::Failure;
 use tiercert_protocol::{
+    Start,
     follower::{Follower, FollowerInput, FollowerOutput, FollowerSetup},
     get_nonce_wait_us,
 };
-use tiercert_types::{Health, PeerId, Record, Refusal, development::Diagnostics};
-use tokio::{runtime::Builder, sync::mpsc, time::sleep_until};
+use tiercert_types::{Health, PeerId, Record, Refusal, View, development::Diagnostics};
+use tokio::{runtime::Builder, time::sleep_until};
 
+pub use self::repair::Repairer;
 use self::{
     chunks::{ChunkSender, post_batch},
     forwarding::{Forward, MAX_FORWARD_COUNT},
-    repair::Repairer,
+    standby::StandbyDriver,
 };
 use crate::{
     ceremony::NodeCondition,
-    history::find_latest_epoch_start,
+    completion::Completion,
     node::{Channels, Node},
+    peer_service::PeerService,
+    upstreams::Upstreams,
 };
 
-/// Follows `upstreams` until SIGINT, SIGTERM or a storage failure, and then returns `None`.
+/// What a follower passes to the validator that replaces it.
+pub struct Promotion {
+    pub start: Start,
+    pub early_messages: Vec<(PeerId, Bytes)>,
+}
+
+/// Follows the upstreams until SIGINT, SIGTERM or a storage failure, and then returns `None`.
 ///
-/// If an epoch lists `own_id`, this stops at that epoch's start, and returns the state machine. All that it appended is then
-/// synced, and the preliminary and full heights of `node.ledger` are the tip of `node.log`.
+/// With the `service` of a node with keys, this stops at the start of the next epoch that lists its transport key. All that
+/// it appended is then synced, and the preliminary and full heights of `node.ledger` are the tip of `node.log`.
 pub fn run_follower(
     node: &mut Node,
     channels: &mut Channels,
-    upstreams: &Endpoints,
-    own_id: Option<PeerId>,
-) -> Result<Option<Follower>> {
-    let durable_state = node.log.get_state();
+    mut service: Option<&mut PeerService>,
+) -> Result<Option<Promotion>> {
+    let upstreams = &Upstreams::new(&node.config, service.as_ref().map(|service| service.gateway.clone()))?;
+    let epoch_start = node.ledger.get_epoch_start();
     let setup = FollowerSetup {
         genesis: node.genesis.clone(),
-        epoch_start: find_latest_epoch_start(&node.reader)?,
-        tip: durable_state.tip.clone(),
-        saved: durable_state.saved.clone(),
+        epoch_start: epoch_start.clone(),
+        tip: node.log.get_state().tip.clone(),
+        saved: node.ledger.get_saved(),
         transaction_index: node.transaction_index.clone(),
         upstream_count: upstreams.get_count(),
         last_sync_id: node.log.get_last_sync_id(),
-        own_id,
+        own_id: service.as_ref().map(|service| service.epochs.get_own_id()),
         nonce_secret: rand::random(),
     };
     let follower = Follower::new(setup, node.clock.read())?;
@@ -65,33 +76,38 @@ pub fn run_follower(
         nonce_answers: FuturesUnordered::new(),
         forwards: FuturesUnordered::new(),
         chunk_sender: ChunkSender::default(),
-        own_id,
+        standby: service.as_deref_mut().map(|service| StandbyDriver::new(service, epoch_start.as_ref())),
     };
     let result = runtime.block_on(driver.run(channels));
+    let (start, standby) = (driver.select_start(), driver.standby.take());
+    let early_messages = standby.map(StandbyDriver::into_early_messages).unwrap_or_default();
+    drop(driver);
+    service.into_iter().for_each(|service| service.network.leave_runtime());
     // A name resolution in progress must not delay the exit.
     runtime.shutdown_background();
-    Ok(result?.then_some(driver.follower))
+    Ok(result?.then_some(Promotion { start, early_messages }))
 }
 
 struct Driver<'a> {
     node: &'a mut Node,
     follower: Follower,
-    upstreams: &'a Endpoints,
+    upstreams: &'a Upstreams,
     stream: BoxStream<'a, Result<Bytes, Failure>>,
     /// The rate of nonces and their timeout bound these.
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwards: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     chunk_sender: ChunkSender,
-    own_id: Option<PeerId>,
+    standby: Option<StandbyDriver<'a>>,
 }
 
 impl Driver<'_> {
     /// Returns `false` after a signal.
     async fn run(&mut self, channels: &mut Channels) -> Result<bool> {
-        let (records, mut repairs) = mpsc::channel(1);
+        let completions = self.node.completion_sender.clone();
         let (genesis, reader) = (self.node.genesis.clone(), self.node.reader.clone());
-        let mut repairer =
-            pin!(Repairer { genesis, reader, upstreams: self.upstreams.clone(), records }.repair_forever());
+        let mut repairer = pin!(
+            Repairer { genesis, reader, upstreams: self.upstreams.clone(), completions }.repair_forever()
+        );
         let [interrupt, terminate] = &mut channels.stop_signals;
         loop {
             let wake_instant = self.advance();
@@ -113,14 +129,16 @@ impl Driver<'_> {
                         self.handle_input(FollowerInput::Synced(sync_id));
                     }
                     self.post_own_chunks();
+                    self.standby.iter_mut().for_each(|standby| drop(standby.service.poll_next_epoch()));
+                }
+                (standby, event) = StandbyDriver::wait_for_event(self.standby.as_mut()) => {
+                    standby.handle_event(event, self.node.clock.read())
                 }
                 command = channels.commands.recv() => self.handle_command(command.context("the HTTP server stopped")?),
                 Some(command) = channels.control_commands.recv() => {
                     let _ = command.reply.send(Err("this node is a follower, so it casts no votes".into()));
                 }
-                // The upstreams also replace the blocks that the scrub finds readable again.
-                Some(_) = channels.completions.recv() => {}
-                Some(record) = repairs.recv() => self.append_repair(record),
+                Some(completion) = channels.completions.recv() => self.handle_completion(completion),
                 never = &mut repairer => match never {},
                 () = sleep_until(wake_instant) => {}
             }
@@ -129,6 +147,23 @@ impl Driver<'_> {
 
     fn handle_input(&mut self, input: FollowerInput) {
         self.follower.handle(input, self.node.clock.read());
+    }
+
+    fn select_start(&self) -> Start {
+        let epoch = self.follower.get_epoch_info().epoch;
+        match self.follower.get_first_covered_epoch() {
+            Some(covered_epoch) if covered_epoch < epoch => Start::FirstProcess,
+            _ => Start::Restart,
+        }
+    }
+
+    /// The upstreams also replace the blocks that the scrub finds readable again.
+    fn handle_completion(&mut self, completion: Completion) {
+        match (completion, &mut self.standby) {
+            (Completion::Repair(record), _) => self.append_repair(record),
+            (completion, Some(standby)) => standby.handle_completion(completion, self.node.clock.read()),
+            (_, None) => {}
+        }
     }
 
     fn post_own_chunks(&mut self) {
@@ -151,9 +186,10 @@ impl Driver<'_> {
         // A block of an epoch without this node covers its nonce, so no earlier process has voted in a later epoch.
         if (node.log.get_state().is_lost || node.log.get_state().is_copy)
             && follower.get_first_covered_epoch().is_some()
-            && self.own_id.is_some_and(|id| follower.get_epoch_info().find_index(id).is_none())
+            && let Some(vote_key) = self.standby.as_ref().map(|standby| standby.service.epochs.vote_key)
+            && follower.get_epoch_info().members.iter().all(|member| member.vote_key != vote_key)
         {
-            node.log.append(Record::Floor(tiercert_types::View::ZERO));
+            node.log.append(Record::Floor(View::ZERO));
         }
         node.log.flush();
         node.nonce_requests.send_replies(|| follower.take_nonce_receipt());
@@ -166,7 +202,7 @@ impl Driver<'_> {
         let (Node { log, ledger, ceremony, .. }, upstreams) = (&mut *self.node, self.upstreams);
         match output {
             FollowerOutput::OpenStream { upstream, request } => {
-                self.stream = upstreams.open_replication_stream(upstream, request)
+                self.stream = upstreams.open_stream(upstream, request)
             }
             FollowerOutput::CloseStream => self.stream = stream::pending().boxed(),
             FollowerOutput::SendNonce { upstream, nonce } => {
@@ -186,25 +222,32 @@ impl Driver<'_> {
                 let (is_synced, state) = (self.follower.get_not_ready_reason().is_none(), log.get_state());
                 ceremony.publish_block(
                     &block,
-                    NodeCondition { is_synced, has_current_log: !state.is_lost && !state.is_copy },
+                    NodeCondition {
+                        is_synced,
+                        has_current_log: !state.is_lost && !state.is_copy,
+                        is_follower: true,
+                    },
                 );
                 ledger.publish_preliminary(block, aggregate)
             }
             FollowerOutput::Full { height, certificate } => ledger.publish_full(height, certificate),
             FollowerOutput::Saved(certificate) => ledger.publish_saved(certificate),
-            FollowerOutput::EpochStart(start) => ledger.publish_epoch(start),
+            FollowerOutput::EpochStart(start) => {
+                self.standby.iter_mut().for_each(|standby| standby.enter_epoch(&start));
+                ledger.publish_epoch(start)
+            }
         }
     }
 
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
-        let Self { node, follower, upstreams, forwards, .. } = self;
+        let Self { node, follower, upstreams, forwards, standby, .. } = self;
         match command {
             Command::Submit { submissions, reply, .. } if forwards.len() >= MAX_FORWARD_COUNT => {
                 let _ = reply.send(vec![Err(Refusal::Overloaded); submissions.len()]);
             }
             Command::Submit { submissions, client, request_body, reply } => {
-                let forward = Forward { chain_id: node.genesis.chain_id, submissions, client };
+                let forward = Forward { submissions, client };
                 let (upstreams, upstream) = (*upstreams, follower.get_statistics().current_upstream);
                 forwards.push(Box::pin(async move {
                     let _ = reply.send(forward.send_to_upstreams(upstreams, upstream).await);
@@ -221,8 +264,7 @@ impl Driver<'_> {
             }
             Command::SetFaults(faults) => {
                 node.set_clock_offset_us(faults.clock_offset_us);
-                // The others apply once this node is a validator.
-                node.config.development.faults = faults;
+                standby.iter_mut().for_each(|standby| standby.service.set_faults(faults.clone()));
             }
             Command::ResetMaxima | Command::Evict(_) => {}
             Command::GetDiagnostics { reply } => {

@@ -1,14 +1,13 @@
-//! Fetches a follower's damaged blocks and epochs again.
+//! Fetches damaged blocks and epochs again from the upstreams, and learns from them that an epoch has ended.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use tiercert_client::Endpoints;
 use tiercert_protocol::follower::EpochVerifier;
 use tiercert_storage::Reader;
 use tiercert_types::{
-    Epoch, FinalBlock, Genesis, Height, Record,
+    Epoch, EpochStart, FinalBlock, Genesis, Height, Record,
     replication::{Frame, FrameDecoder, StreamRequest},
 };
 use tokio::{
@@ -16,16 +15,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::{completion::Completion, upstreams::Upstreams};
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// For each repaired item. It allows the largest default block on a link of 2.3 Mbit/s.
 const ITEM_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Repairer {
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
-    pub upstreams: Endpoints,
-    /// Takes verified records, which the event loop appends.
-    pub records: mpsc::Sender<Record>,
+    pub upstreams: Upstreams,
+    pub completions: mpsc::Sender<Completion>,
 }
 
 /// The blocks and epochs of one replication stream.
@@ -82,7 +83,7 @@ impl Repairer {
 
     fn open_stream(&self, upstream: usize, request: StreamRequest) -> RecordStream<'_> {
         RecordStream {
-            chunks: self.upstreams.open_replication_stream(upstream, request),
+            chunks: self.upstreams.open_stream(upstream, request),
             decoder: FrameDecoder::default(),
         }
     }
@@ -91,16 +92,45 @@ impl Repairer {
         Ok(EpochVerifier::new(&self.genesis, self.reader.read_epoch_start(epoch)?.as_ref())?)
     }
 
+    async fn report(&self, completion: Completion) -> Result<()> {
+        self.completions.send(completion).await.ok().context("the event loop has stopped")
+    }
+
+    /// Returns the verified start of `epoch`.
+    async fn fetch_epoch_start(&self, upstream: usize, epoch: Epoch) -> Result<Arc<EpochStart>> {
+        // A stream without blocks has only the starts of the later epochs.
+        let request =
+            StreamRequest { from_height: Height::MAX, to_height: Some(Height::MAX - 1), epoch: epoch - 1 };
+        let record = timeout(ITEM_TIMEOUT, self.open_stream(upstream, request).read_record()).await??;
+        let Record::EpochStart(start) = record else { bail!("the stream lacks the start of epoch {epoch}") };
+        self.load_verifier(epoch - 1)?.verify_handover(&start)?;
+        Ok(start)
+    }
+
     /// Repairs the lowest damaged epoch, if there is one.
     async fn repair_epoch(&self, upstream: usize) -> Result<()> {
         let Some(epoch) = self.reader.find_damaged_epoch() else { return Ok(()) };
-        let tip_height = self.reader.get_tip_height();
-        let request =
-            StreamRequest { from_height: tip_height + 1, to_height: Some(tip_height), epoch: epoch - 1 };
-        let record = timeout(ITEM_TIMEOUT, self.open_stream(upstream, request).read_record()).await??;
-        let Record::EpochStart(start) = &record else { bail!("the stream lacks the start of epoch {epoch}") };
-        self.load_verifier(epoch - 1)?.verify_handover(start)?;
-        Ok(self.records.send(record).await?)
+        self.report(Completion::Repair(Record::EpochStart(self.fetch_epoch_start(upstream, epoch).await?)))
+            .await
+    }
+
+    /// The task of a validator, whose protocol repairs blocks itself. While it stores no block, this also asks the
+    /// configured upstreams whether its epoch has ended: all the peers that it knows may have left since.
+    pub async fn watch_epochs(self) {
+        let (url_count, mut previous_height) = (self.upstreams.get_url_count(), None);
+        for upstream in 0.. {
+            let (epoch, tip_height) = (self.reader.get_epoch(), self.reader.get_tip_height());
+            if let Err(error) = self.repair_epoch(upstream).await {
+                tracing::debug!(upstream, "a repair failed: {error:#}");
+            }
+            if previous_height.replace(tip_height) == Some(tip_height)
+                && url_count > 0
+                && self.fetch_epoch_start(upstream % url_count, epoch + 1).await.is_ok()
+            {
+                let _ = self.report(Completion::EpochEnded(epoch)).await;
+            }
+            sleep(EPOCH_CHECK_INTERVAL).await;
+        }
     }
 
     async fn repair_blocks(&self, upstream: usize, from_height: Height, to_height: Height) -> Result<()> {
@@ -117,7 +147,7 @@ impl Repairer {
             let current = verifier.take().filter(|verifier| verifier.get_info().epoch == epoch);
             let current = verifier.insert(current.map_or_else(|| self.load_verifier(epoch), Ok)?);
             current.verify_block(block, preliminary, Some(full))?;
-            self.records.send(record).await?;
+            self.report(Completion::Repair(record)).await?;
         }
         Ok(())
     }

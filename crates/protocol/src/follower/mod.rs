@@ -7,6 +7,7 @@
 
 mod epoch_verifier;
 mod failover;
+pub mod gateway;
 mod interface;
 mod nonces;
 mod replica;

@@ -5,6 +5,7 @@
 
 mod envelope;
 mod history;
+mod standby;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -16,8 +17,8 @@ use tiercert_types::{
     ClientId, EpochInfo, EpochStart, IdHasher, PeerId, Record, Transaction, ValidatorIndex,
 };
 
-pub use self::envelope::Envelope;
 use self::history::HistoryServer;
+pub use self::{envelope::Envelope, standby::Standby};
 use crate::{
     identity::EpochSource,
     interface::{Input, Output, Setup},
@@ -118,6 +119,11 @@ impl Supervisor {
     /// must pass them to a member, in this order.
     pub fn take_orphaned_transactions(&mut self) -> Vec<(Transaction, ClientId)> {
         std::mem::take(&mut self.orphaned_transactions)
+    }
+
+    /// As [`Self::take_orphaned_transactions`], also for a member whose driver has seen that the epoch has ended.
+    pub fn into_accepted_transactions(self) -> Vec<(Transaction, ClientId)> {
+        self.validator.map_or(self.orphaned_transactions, |validator| validator.list_accepted_transactions())
     }
 
     /// The bytes of a message are an [`Envelope`].

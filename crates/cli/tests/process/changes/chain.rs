@@ -1,0 +1,261 @@
+//! A chain whose nodes are set up with the operators' commands. Node `N` has the directory `node-N` in every epoch.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use serde_json::Value;
+use tiercert_devnet::PortRange;
+use tiercert_dkg::CeremonyStatus;
+use tiercert_types::{Role, State, Status};
+
+use crate::support::{
+    ClusterSlot, Process, Workspace, create_transaction, fetch_json, send_request, wait_for, wait_for_status,
+};
+
+const MAX_NODE_COUNT: usize = 9;
+
+pub struct Chain {
+    processes: BTreeMap<usize, Process>,
+    /// The nodes of the present epoch.
+    pub members: Vec<usize>,
+    pub epoch: u64,
+    change_count: usize,
+    pub workspace: Workspace,
+    ports: PortRange,
+    _slot: ClusterSlot,
+}
+
+fn format_roster(nodes: &[usize]) -> String {
+    String::from_iter(nodes.iter().map(|node| format!(" node-{node}/roster-entry.toml")))
+}
+
+impl Chain {
+    /// Has no files yet.
+    pub fn new() -> Self {
+        let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+        let ports = PortRange::reserve(2 * MAX_NODE_COUNT, None).unwrap();
+        Self {
+            processes: BTreeMap::new(),
+            members: vec![0, 1, 2, 3],
+            epoch: 0,
+            change_count: 0,
+            workspace,
+            ports,
+            _slot,
+        }
+    }
+
+    /// Returns once the nodes 0 to 3 are ready validators, with 200 ms blocks.
+    pub fn start() -> Self {
+        let mut chain = Self::new();
+        (0..4).for_each(|node| chain.generate_keys(node, ""));
+        chain.workspace.run(&format!(
+            "genesis --out . --block-interval-ms 200 --roster{}",
+            format_roster(&chain.members)
+        ));
+        (0..4).for_each(|node| chain.initialize_node(node, &format!("--share shares/share-{node}.key")));
+        chain.spawn_nodes(&[0, 1, 2, 3]);
+        chain.wait_for_members();
+        chain
+    }
+
+    pub fn get_peer_address(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", self.ports.get_port(2 * node))
+    }
+
+    pub fn get_api_address(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", self.ports.get_port(2 * node + 1))
+    }
+
+    pub fn get_url(&self, node: usize) -> String {
+        format!("http://{}", self.get_api_address(node))
+    }
+
+    pub fn get_path(&self, node: usize, name: &str) -> PathBuf {
+        self.workspace.get_path(&format!("node-{node}/{name}"))
+    }
+
+    pub fn generate_keys(&self, node: usize, options: &str) {
+        let (region, address) = (node % 3, self.get_peer_address(node));
+        self.workspace
+            .run(&format!("keygen --dir node-{node} --region {region} --address {address} {options}"));
+    }
+
+    fn initialize_node(&self, node: usize, options: &str) {
+        let address = self.get_api_address(node);
+        self.workspace
+            .run(&format!("init --dir node-{node} --genesis genesis.json --api-address {address} {options}"));
+    }
+
+    /// Starts followers with keys, whose upstreams are the present members.
+    pub fn start_joiners(&mut self, nodes: &[usize]) {
+        let urls = String::from_iter(self.members.iter().map(|&member| format!(" {}", self.get_url(member))));
+        for &node in nodes {
+            self.generate_keys(node, "");
+            self.initialize_node(node, &format!("--upstream{urls}"));
+        }
+        self.spawn_nodes(nodes);
+    }
+
+    pub fn spawn_nodes(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            self.processes
+                .insert(node, self.workspace.spawn(&format!("node --config node-{node}/config.toml")));
+        }
+    }
+
+    /// With SIGKILL.
+    pub fn kill_nodes(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|node| drop(self.processes.remove(node).expect("the node runs")));
+    }
+
+    pub fn read_log(&self, node: usize) -> String {
+        self.processes[&node].read_stderr()
+    }
+
+    pub fn run_program(&self, command_line: &str) {
+        let mut arguments = command_line.split_whitespace();
+        let mut command = Command::new(arguments.next().unwrap());
+        assert!(command.args(arguments).current_dir(self.workspace.get_path("")).status().unwrap().success());
+    }
+
+    pub fn edit_file(&self, node: usize, name: &str, edit: impl FnOnce(String) -> String) {
+        let path = self.get_path(node, name);
+        fs::write(&path, edit(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    pub fn format_connection(&self, node: usize) -> String {
+        format!("--genesis genesis.json --endpoint {}", self.get_url(node))
+    }
+
+    fn list_running_members(&self) -> Vec<usize> {
+        self.members.iter().copied().filter(|node| self.processes.contains_key(node)).collect()
+    }
+
+    /// Proposes a change to the roster of `nodes`, which the first t running members approve.
+    pub fn approve_change(&mut self, nodes: &[usize], options: &str) {
+        self.change_count += 1;
+        let (file, approvers) = (format!("change-{}.json", self.change_count), self.list_running_members());
+        let (connection, roster) = (self.format_connection(approvers[0]), format_roster(nodes));
+        self.workspace.run(&format!("epoch propose --out {file} {options} {connection} --roster{roster}"));
+        for node in &approvers[..tiercert_types::get_threshold(self.members.len())] {
+            self.workspace.run(&format!("epoch approve {file} --config node-{node}/config.toml"));
+        }
+    }
+
+    /// Returns once the running ones of `nodes` are the ready validators of the next epoch.
+    pub fn change_members(&mut self, nodes: &[usize], options: &str) {
+        self.approve_change(nodes, options);
+        self.wait_for_next_epoch(nodes);
+    }
+
+    pub fn wait_for_next_epoch(&mut self, nodes: &[usize]) {
+        (self.members, self.epoch) = (nodes.to_vec(), self.epoch + 1);
+        self.wait_for_members();
+    }
+
+    /// Waits until each running member votes in the present epoch, and has evaluated its start.
+    #[track_caller]
+    pub fn wait_for_members(&self) {
+        for node in self.list_running_members() {
+            let status = self.wait_until_ready(node, Role::Validator);
+            assert_eq!(self.members[status.index as usize], node);
+            self.wait_for_change(node, |status| status.epoch.0 == self.epoch);
+        }
+    }
+
+    #[track_caller]
+    pub fn wait_until_ready(&self, node: usize, role: Role) -> Status {
+        wait_for_status(&self.get_url(node), |status| {
+            (status.state, status.epoch, status.role, status.voting)
+                == (State::Ready, self.epoch, role, role == Role::Validator)
+        })
+    }
+
+    pub fn fetch_change(&self, node: usize) -> Option<CeremonyStatus> {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let mut response = agent.get(format!("{}/v1/change", self.get_url(node))).call().ok()?;
+        serde_json::from_reader(response.body_mut().as_reader()).ok()
+    }
+
+    #[track_caller]
+    pub fn wait_for_change(
+        &self,
+        node: usize,
+        condition: impl Fn(&CeremonyStatus) -> bool,
+    ) -> CeremonyStatus {
+        wait_for("the status of the change", || self.fetch_change(node).filter(&condition))
+    }
+
+    /// Submits a transaction through `node`, and verifies its saved proof from the genesis on.
+    #[track_caller]
+    pub fn save_transaction(&self, node: usize) {
+        self.workspace.run(&format!("submit --text payment --level saved {}", self.format_connection(node)));
+    }
+
+    /// Shows that `node` has its share, by stopping f other members: each full certificate then needs it.
+    #[track_caller]
+    pub fn assert_share_is_used(&mut self, node: usize) {
+        let others = self.members.iter().copied().filter(|&other| other != node);
+        let stopped = Vec::from_iter(
+            others.take(self.members.len() - tiercert_types::get_threshold(self.members.len())),
+        );
+        self.kill_nodes(&stopped);
+        self.save_transaction(node);
+        self.spawn_nodes(&stopped);
+        self.wait_for_members();
+    }
+
+    /// Returns the ids of the transactions that the `urls` accepted without a wait, while `action` ran.
+    pub fn submit_during(urls: &[String], action: impl FnOnce()) -> Vec<Value> {
+        struct StopGuard<'a>(&'a AtomicBool);
+        impl Drop for StopGuard<'_> {
+            fn drop(&mut self) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let is_stopped = AtomicBool::new(false);
+        let submit_repeatedly = |url: &String| {
+            let responses = (0..).take_while(|_| !is_stopped.load(Relaxed)).map(|number| {
+                thread::sleep(Duration::from_millis(10));
+                send_request(
+                    &format!("{url}/v1/transactions"),
+                    Some(&create_transaction(&format!("{url} {number}"))),
+                )
+            });
+            Vec::from_iter(responses.filter(|(code, _)| *code == 202).map(|(_, body)| body["id"].clone()))
+        };
+        thread::scope(|scope| {
+            let senders = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| submit_repeatedly(url))));
+            let guard = StopGuard(&is_stopped);
+            action();
+            drop(guard);
+            senders.into_iter().flat_map(|sender| sender.join().unwrap()).collect()
+        })
+    }
+
+    /// Waits until `node` has each of `ids` in a block, and checks that its blocks have no further transaction.
+    #[track_caller]
+    pub fn assert_included_once(&self, node: usize, ids: &[Value]) {
+        let (url, mut height, mut transaction_count) = (self.get_url(node), 0, 0);
+        wait_for("the inclusion of all accepted transactions", || {
+            while height < wait_for_status(&url, |_| true).full_height {
+                height += 1;
+                transaction_count +=
+                    fetch_json(&format!("{url}/v1/blocks/{height}"))["transactions"].as_array()?.len();
+            }
+            (transaction_count >= ids.len()).then_some(())
+        });
+        assert_eq!(transaction_count, ids.len());
+        for id in ids {
+            fetch_json(&format!("{url}/v1/transactions/{}", id.as_str().unwrap()));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! The peer network of a node with keys, and what it serves there in both roles.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use tiercert_client::{Endpoints, Options};
+use tiercert_config::{DevelopmentConfig, NodeConfig};
+use tiercert_crypto::TransportSecret;
+use tiercert_network::{EpochSettings, Event, Network, NetworkConfig, Priority, SUPPORTED_PROTOCOL_VERSIONS};
+use tiercert_protocol::{Envelope, Message, NextEpoch, follower::gateway::Packet};
+use tiercert_types::{Epoch, EpochInfo, Genesis, Member, PeerId, development::Faults};
+
+use crate::{
+    epochs::StoredEpochs,
+    gateway::{GatewayClient, GatewayServer},
+    history::History,
+    node::Node,
+    peers::PeerDirectory,
+};
+
+/// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
+const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
+
+pub struct PeerService {
+    pub network: Network,
+    pub epochs: Arc<StoredEpochs>,
+    pub directory: PeerDirectory,
+    pub history: History,
+    pub gateway: Arc<GatewayClient>,
+    gateway_server: Arc<GatewayServer>,
+    pub faults: Faults,
+    development: DevelopmentConfig,
+    previous: Option<Arc<EpochInfo>>,
+    current: Arc<EpochInfo>,
+    next: Option<Arc<EpochInfo>>,
+}
+
+fn create_settings(info: &EpochInfo) -> EpochSettings {
+    EpochSettings::new(info, Message::get_max_size(info.parameters.max_block_bytes))
+}
+
+/// Binds the listener. The network has no peers yet.
+pub fn start_network(config: &NodeConfig, genesis: &Genesis, secret: &TransportSecret) -> Result<Network> {
+    Ok(Network::start(NetworkConfig {
+        chain_id: genesis.chain_id,
+        transport_seed: *secret.as_bytes(),
+        listen_address: config.listen_address.context("a node with keys needs listen_address")?,
+        protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
+        max_message_bytes: Envelope::HEADER_BYTES + Message::MAX_SIZE,
+        settings: create_settings(&genesis.into()),
+        shaping: config.development.shaping.clone(),
+        use_datagrams: std::env::var_os(DISABLE_DATAGRAMS_VARIABLE).is_none_or(|value| value != "1"),
+    })?)
+}
+
+fn iter_ids(info: &EpochInfo) -> impl Iterator<Item = PeerId> {
+    info.members.iter().map(Member::get_peer_id)
+}
+
+impl PeerService {
+    pub fn start(node: &Node, network: Network, epochs: StoredEpochs) -> Result<Self> {
+        let (current, completions) = (node.ledger.get_epoch_info(), &node.completion_sender);
+        let mut api_address = node.api_address;
+        if api_address.ip().is_unspecified() {
+            api_address.set_ip(match api_address.is_ipv4() {
+                true => std::net::Ipv4Addr::LOCALHOST.into(),
+                false => std::net::Ipv6Addr::LOCALHOST.into(),
+            });
+        }
+        let own_api = Endpoints::new([format!("http://{api_address}")], Options::default())?;
+        let (chain_id, runtime) = (node.genesis.chain_id, node.http_runtime.clone());
+        let mut service = Self {
+            network,
+            epochs: Arc::new(epochs),
+            directory: PeerDirectory::new(&current),
+            history: History::start(node.reader.clone(), completions.clone())?,
+            gateway: GatewayClient::new(completions.clone()),
+            gateway_server: GatewayServer::new(chain_id, own_api, runtime, completions.clone()),
+            faults: node.config.development.faults.clone(),
+            development: node.config.development.clone(),
+            previous: None,
+            current: current.clone(),
+            next: None,
+        };
+        service.enter_epoch(current);
+        Ok(service)
+    }
+
+    /// It may repeat the present epoch. [`Self::poll_next_epoch`] then repeats its result too.
+    pub fn enter_epoch(&mut self, info: Arc<EpochInfo>) {
+        let known = self.previous.iter().chain([&self.current]).find(|known| known.epoch + 1 == info.epoch);
+        let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
+        self.previous = known.cloned().or_else(read_previous);
+        self.network.set_settings(create_settings(&info));
+        (self.directory, self.current, self.next) = (PeerDirectory::new(&info), info, None);
+        self.admit_peers();
+        self.gateway.set_peers(self.list_gateway_peers());
+    }
+
+    /// Returns the next epoch once, when its change is ready, and admits its members.
+    pub fn poll_next_epoch(&mut self) -> Option<NextEpoch> {
+        let next =
+            self.next.is_none().then(|| self.epochs.ceremony.find_next_epoch(self.current.epoch))??;
+        self.next = Some(next.get_info().clone());
+        self.admit_peers();
+        Some(next)
+    }
+
+    /// The addresses of the present epoch take precedence over those of the adjacent ones.
+    fn admit_peers(&mut self) {
+        let epochs = self.previous.iter().chain(&self.next).chain([&self.current]);
+        self.network.set_peers(&self.directory.admit_members(epochs, &self.development));
+        self.set_faults(self.faults.clone());
+        let staying_ids = HashSet::<_>::from_iter(iter_ids(self.next.as_ref().unwrap_or(&self.current)));
+        let ids = self.previous.iter().chain([&self.current]).flat_map(|info| iter_ids(info));
+        self.gateway_server.set_leavers(ids.filter(|id| !staying_ids.contains(id)).collect());
+    }
+
+    /// Those of the own region come first. Each node starts at another one, which spreads the load.
+    fn list_gateway_peers(&self) -> Vec<PeerId> {
+        let own_id = self.epochs.get_own_id();
+        let mut epochs = [&self.current].into_iter().chain(&self.previous);
+        let Some((index, region)) =
+            epochs.find_map(|info| info.find_index(own_id).map(|index| (index, &info.members[index].region)))
+        else {
+            return Vec::new();
+        };
+        let others = self.current.members.iter().filter(|member| member.get_peer_id() != own_id);
+        let (mut near, far): (Vec<_>, Vec<_>) = others.partition(|member| member.region == *region);
+        let offset = index.as_usize().checked_rem(near.len()).unwrap_or(0);
+        near.rotate_left(offset);
+        near.into_iter().chain(far).map(Member::get_peer_id).collect()
+    }
+
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.network.set_faults(&self.directory.list_blocked_ids(&faults), faults.delay_ms);
+        self.faults = faults;
+    }
+
+    /// Returns `None` if `event` is only for the gateway.
+    pub fn filter_event(&mut self, event: Event) -> Option<Event> {
+        match &event {
+            Event::Message { from: peer, bytes } => match Packet::decode(bytes) {
+                Some(Packet::Answer { id, answer }) => self.gateway.handle_answer(*peer, id, answer),
+                Some(Packet::Request { id, request }) => {
+                    if let Some(refusal) = self.gateway_server.handle_request(*peer, id, request) {
+                        self.network.send(*peer, refusal, Priority::Control);
+                    }
+                }
+                None => return Some(event),
+            },
+            Event::Unreachable(peer) => {
+                self.gateway.handle_unreachable(*peer);
+                return Some(event);
+            }
+            Event::Reachable(_) => return Some(event),
+        }
+        None
+    }
+
+    /// Queues a message of the protocol until the next flush of the network.
+    pub fn enqueue_message(&self, recipients: Vec<PeerId>, bytes: &Bytes, is_bulk: bool) {
+        let priority = if is_bulk { Priority::Bulk } else { Priority::Control };
+        recipients.into_iter().for_each(|recipient| self.network.enqueue(recipient, bytes.clone(), priority));
+    }
+}

@@ -1,0 +1,130 @@
+//! The nodes that a follower can ask: the URLs of its configuration, and after those the gateways of its peers.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tiercert_client::{Endpoints, Failure, Options};
+use tiercert_config::NodeConfig;
+use tiercert_dkg::ChunkBatch;
+use tiercert_types::{
+    ClientId, Hash, Transaction,
+    replication::{NonceReceipt, StreamRequest},
+};
+
+use crate::gateway::GatewayClient;
+
+/// The API gives the protocol thread 2 s for a reply, so a working upstream answers within this time.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// It serves one runtime, on which its connections depend. Each method takes its index modulo [`Self::get_count`].
+#[derive(Clone)]
+pub struct Upstreams {
+    chain_id: Hash,
+    endpoints: Option<Endpoints>,
+    gateway: Option<Arc<GatewayClient>>,
+    /// It stays the same in later epochs.
+    count: usize,
+}
+
+enum Upstream<'a> {
+    Url(&'a Endpoints, usize),
+    Peer(&'a GatewayClient, usize),
+}
+
+impl Upstreams {
+    /// A node without `gateway` has no keys, and so its configuration lists a URL.
+    pub fn new(config: &NodeConfig, gateway: Option<Arc<GatewayClient>>) -> Result<Self> {
+        let endpoints =
+            (!config.upstreams.is_empty()).then(|| Endpoints::new(&config.upstreams, Options::default()));
+        Ok(Self {
+            chain_id: config.chain_id,
+            endpoints: endpoints.transpose().context("upstreams is invalid")?,
+            count: (config.upstreams.len() + gateway.as_ref().map_or(0, |gateway| gateway.get_peer_count()))
+                .max(1),
+            gateway,
+        })
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    /// The URLs are without their passwords.
+    pub fn list_urls(&self) -> Vec<String> {
+        let list_urls = |list: &Endpoints| {
+            Vec::from_iter((0..list.get_count()).map(|index| list.get_url(index).to_string()))
+        };
+        self.endpoints.as_ref().map(list_urls).unwrap_or_default()
+    }
+
+    pub fn get_url_count(&self) -> usize {
+        self.endpoints.as_ref().map_or(0, Endpoints::get_count)
+    }
+
+    fn select_upstream(&self, index: usize) -> Upstream<'_> {
+        let (index, url_count) = (index % self.count, self.get_url_count());
+        match &self.endpoints {
+            Some(endpoints) if index < url_count => Upstream::Url(endpoints, index),
+            _ => Upstream::Peer(
+                self.gateway.as_ref().expect("only a gateway adds to the URLs"),
+                index - url_count,
+            ),
+        }
+    }
+
+    pub fn open_stream(&self, index: usize, request: StreamRequest) -> BoxStream<'_, Result<Bytes, Failure>> {
+        match self.select_upstream(index) {
+            Upstream::Url(endpoints, index) => endpoints.open_replication_stream(index, request),
+            Upstream::Peer(gateway, index) => gateway.open_stream(index, request),
+        }
+    }
+
+    pub async fn post_nonce(
+        &self,
+        index: usize,
+        nonce: Hash,
+        timeout: Duration,
+    ) -> Result<NonceReceipt, Failure> {
+        match self.select_upstream(index) {
+            Upstream::Url(endpoints, index) => endpoints.post_nonce(index, nonce, timeout).await,
+            Upstream::Peer(gateway, index) => gateway.post_nonce(index, nonce, timeout).await,
+        }
+    }
+
+    pub async fn post_chunks(
+        &self,
+        index: usize,
+        batch: &ChunkBatch,
+        timeout: Duration,
+    ) -> Result<(), Failure> {
+        let bytes = borsh::to_vec(batch).expect("encoding into a vector cannot fail");
+        match self.select_upstream(index) {
+            Upstream::Url(endpoints, index) => {
+                endpoints.post_chunks(index, &const_hex::encode(bytes), timeout).await
+            }
+            Upstream::Peer(gateway, index) => gateway.post_chunks(index, bytes, timeout).await,
+        }
+    }
+
+    /// Submits one batch without waiting for finality, and returns the upstream's answer for each transaction.
+    pub async fn forward_batch(
+        &self,
+        index: usize,
+        transactions: &[Transaction],
+        client: ClientId,
+    ) -> Result<Vec<Result<(), Failure>>, Failure> {
+        match self.select_upstream(index) {
+            Upstream::Url(endpoints, index) => {
+                let results = endpoints
+                    .forward_batch(index, &self.chain_id, transactions, client.into(), FORWARD_TIMEOUT)
+                    .await?;
+                Ok(results.into_iter().map(|result| result.map(drop)).collect())
+            }
+            Upstream::Peer(gateway, index) => {
+                gateway.forward_batch(index, transactions, FORWARD_TIMEOUT).await
+            }
+        }
+    }
+}
