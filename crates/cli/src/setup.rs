@@ -291,19 +291,24 @@ fn initialize_follower(options: &FollowerOptions, json: bool) -> anyhow::Result<
 
 pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
     let SetAddressArguments { config, index, address, listen_address, json } = arguments;
-    let AddressChange { old_address, listen_address } =
+    let AddressChange { epoch, old_address, listen_address } =
         tiercert_config::change_address(&config, index, &address, listen_address)?;
     if json {
         return print_json(&json!({
             "index": index,
+            "epoch": epoch,
             "old_address": old_address,
             "address": address,
             "listen_address": listen_address,
         }));
     }
+    let (name, file) = match epoch.0 {
+        0 => (index.to_string(), "genesis"),
+        _ => (format!("{index} of epoch {epoch}"), "genesis.json.addresses"),
+    };
     let listener = listen_address.map_or(String::new(), |address| format!(", and listens on {address}"));
     print_line(format_args!(
-        "Validator {index} has the address {address} in place of {old_address}{listener}.\n\
-         Restart this validator to apply that, and back up its genesis and configuration again."
+        "Validator {name} has the address {address} in place of {old_address}{listener}.\n\
+         Restart this validator to apply that, and back up its {file} and configuration again."
     ))
 }

@@ -22,7 +22,7 @@ mod setup;
 mod spelling;
 mod vote_log;
 
-pub use address::{AddressChange, change_address};
+pub use address::{AddressChange, MovedAddresses, change_address};
 pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use change::{ChangeRequest, create_change, read_change, write_change};

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height, Member};
+use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use crate::{
     approval::{Approvals, Proposal},
@@ -143,9 +143,9 @@ impl Ceremony {
         self.ready_height.and(self.session.as_ref()?.next_epoch.clone())
     }
 
-    /// Returns the roster of the next epoch, once the content of a valid change is final.
-    pub fn get_next_members(&self) -> Option<&[Member]> {
-        Some(&self.state.progress.as_ref()?.plan.draft.members)
+    /// Returns the id of the change and the next epoch without its new threshold keys, once a valid content is final.
+    pub fn get_draft(&self) -> Option<(Hash, &EpochInfo)> {
+        self.state.progress.as_ref().map(|progress| (progress.plan.change_id, &progress.plan.draft))
     }
 
     /// Returns the latest checkpoint. It follows the chain until a change starts, and then stays at that start.

@@ -26,6 +26,8 @@ pub struct Eligibility {
     pub has_history: bool,
     /// Its vote log is neither lost nor a copy.
     pub has_current_log: bool,
+    /// It has connected to enough of the new set, so no firewall or wrong address keeps that from a quorum.
+    pub has_connections: bool,
     /// The peer protocol versions that it implements.
     pub protocol_versions: &'static [u32],
 }
@@ -169,6 +171,7 @@ impl Participant {
             let is_for_new_set = progress.plan.parties[cache.party as usize].new_index.is_some()
                 && eligibility.has_history
                 && eligibility.has_current_log
+                && eligibility.has_connections
                 && eligibility.protocol_versions.contains(&progress.plan.draft.protocol_version);
             messages.push(Message::Attestation { is_for_new_set });
             if progress.needs_mask(cache.party)

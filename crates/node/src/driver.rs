@@ -157,7 +157,7 @@ impl Driver<'_> {
                 if let Some(update) = self.node.ceremony.take_update() {
                     self.handle_input(Input::Ceremony(update));
                 }
-                if let Some(next) = self.service.poll_next_epoch() {
+                if let Some(next) = self.service.poll_change() {
                     self.handle_input(Input::NextEpoch(next));
                 }
                 poll_channel(&mut channels.commands, &mut context, |command| self.handle_command(command))
@@ -364,7 +364,7 @@ impl Driver<'_> {
                 Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
                     self.service.history.request_blocks(recipient, epoch, from_height, block_count);
                 }
-                Output::Peers(peers) => self.service.network.set_persistent_peers(&peers),
+                Output::Peers(peers) => self.service.set_protocol_peers(peers),
                 Output::EpochEntered(start) => {
                     self.node.ledger.publish_epoch(start);
                     self.apply_epoch();

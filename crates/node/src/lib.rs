@@ -28,6 +28,7 @@ mod force;
 mod gateway;
 mod history;
 mod log_writer;
+mod next_peers;
 mod node;
 mod nonce_requests;
 mod notifier;

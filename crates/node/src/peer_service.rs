@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tiercert_client::{Endpoints, Options};
-use tiercert_config::{DevelopmentConfig, NodeConfig};
+use tiercert_config::{DevelopmentConfig, MovedAddresses, NodeConfig};
 use tiercert_crypto::TransportSecret;
 use tiercert_network::{EpochSettings, Event, Network, NetworkConfig, Priority, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_protocol::{Envelope, Message, NextEpoch, follower::gateway::Packet};
@@ -15,6 +15,7 @@ use crate::{
     epochs::StoredEpochs,
     gateway::{GatewayClient, GatewayServer},
     history::History,
+    next_peers::NextPeers,
     node::Node,
     peers::PeerDirectory,
 };
@@ -30,10 +31,15 @@ pub struct PeerService {
     pub gateway: Arc<GatewayClient>,
     gateway_server: Arc<GatewayServer>,
     pub faults: Faults,
+    moved_addresses: MovedAddresses,
     development: DevelopmentConfig,
     previous: Option<Arc<EpochInfo>>,
     current: Arc<EpochInfo>,
-    next: Option<Arc<EpochInfo>>,
+    /// Present while a change runs.
+    next: Option<NextPeers>,
+    is_next_epoch_reported: bool,
+    /// The peers to which the protocol keeps connections.
+    protocol_peers: Vec<PeerId>,
 }
 
 fn create_settings(info: &EpochInfo) -> EpochSettings {
@@ -78,41 +84,70 @@ impl PeerService {
             gateway: GatewayClient::new(completions.clone()),
             gateway_server: GatewayServer::new(chain_id, own_api, runtime, completions.clone()),
             faults: node.config.development.faults.clone(),
+            moved_addresses: MovedAddresses::read(&node.config)?,
             development: node.config.development.clone(),
             previous: None,
             current: current.clone(),
             next: None,
+            is_next_epoch_reported: false,
+            protocol_peers: Vec::new(),
         };
         service.enter_epoch(current);
         Ok(service)
     }
 
-    /// It may repeat the present epoch. [`Self::poll_next_epoch`] then repeats its result too.
+    /// It may repeat the present epoch. [`Self::poll_change`] then repeats its result too.
     pub fn enter_epoch(&mut self, info: Arc<EpochInfo>) {
         let known = self.previous.iter().chain([&self.current]).find(|known| known.epoch + 1 == info.epoch);
         let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
         self.previous = known.cloned().or_else(read_previous);
         self.network.set_settings(create_settings(&info));
         (self.directory, self.current, self.next) = (PeerDirectory::new(&info), info, None);
+        self.is_next_epoch_reported = false;
         self.admit_peers();
         self.gateway.set_peers(self.list_gateway_peers());
     }
 
-    /// Returns the next epoch once, when its change is ready, and admits its members.
-    pub fn poll_next_epoch(&mut self) -> Option<NextEpoch> {
-        let next =
-            self.next.is_none().then(|| self.epochs.ceremony.find_next_epoch(self.current.epoch))??;
-        self.next = Some(next.get_info().clone());
-        self.admit_peers();
-        Some(next)
+    /// Admits and dials the members of a running change. Returns the next epoch once, when that change is ready.
+    pub fn poll_change(&mut self) -> Option<NextEpoch> {
+        let (epochs, epoch) = (self.epochs.clone(), self.current.epoch);
+        let draft = epochs.ceremony.find_draft(epoch);
+        if draft.as_ref().map(Arc::as_ptr) != self.next.as_ref().map(|next| Arc::as_ptr(&next.draft)) {
+            self.next = draft.map(|draft| NextPeers::new(epochs.find_own_index(&draft), draft));
+            self.admit_peers();
+            self.apply_persistent_peers();
+        }
+        if let Some(next) = &mut self.next
+            && next.poll_connections(|peer| self.network.get_peer_versions(peer).is_some())
+        {
+            epochs.ceremony.confirm_connections(&next.draft);
+        }
+        let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;
+        self.is_next_epoch_reported = true;
+        Some(next_epoch)
+    }
+
+    pub fn set_protocol_peers(&mut self, peers: Vec<PeerId>) {
+        self.protocol_peers = peers;
+        self.apply_persistent_peers();
+    }
+
+    fn apply_persistent_peers(&self) {
+        let next_peers = self.next.as_ref().map_or(&[][..], |next| &next.peers);
+        self.network.set_persistent_peers(&[&self.protocol_peers, next_peers].concat());
     }
 
     /// The addresses of the present epoch take precedence over those of the adjacent ones.
     fn admit_peers(&mut self) {
-        let epochs = self.previous.iter().chain(&self.next).chain([&self.current]);
-        self.network.set_peers(&self.directory.admit_members(epochs, &self.development));
-        self.set_faults(self.faults.clone());
-        let staying_ids = HashSet::<_>::from_iter(iter_ids(self.next.as_ref().unwrap_or(&self.current)));
+        let next = self.next.as_ref().map(|next| &next.draft);
+        let epochs = self.previous.iter().chain(next).chain([&self.current]);
+        self.network.set_peers(&self.directory.admit_members(
+            epochs,
+            &self.moved_addresses,
+            &self.development,
+        ));
+        self.network.set_faults(&self.directory.list_blocked_ids(&self.faults), self.faults.delay_ms);
+        let staying_ids = HashSet::<_>::from_iter(iter_ids(next.unwrap_or(&self.current)));
         let ids = self.previous.iter().chain([&self.current]).flat_map(|info| iter_ids(info));
         self.gateway_server.set_leavers(ids.filter(|id| !staying_ids.contains(id)).collect());
     }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_config::DevelopmentConfig;
+use tiercert_config::{DevelopmentConfig, MovedAddresses};
 use tiercert_network::PeerInfo;
 use tiercert_types::{
     EpochInfo, Member, PeerId, ValidatorIndex,
@@ -34,11 +34,13 @@ impl PeerDirectory {
     pub fn admit_members<'a>(
         &mut self,
         epochs: impl Iterator<Item = &'a Arc<EpochInfo>>,
+        moved: &MovedAddresses,
         development: &DevelopmentConfig,
     ) -> Vec<PeerInfo> {
-        let members = epochs.flat_map(|info| PeerInfo::list_members(info).into_iter().zip(0..));
-        let peers = Vec::from_iter(members.map(|(peer, index)| PeerInfo {
-            address: development.translate_address(&peer.address, index),
+        let members =
+            epochs.flat_map(|info| PeerInfo::list_members(info).into_iter().zip(&info.members).zip(0..));
+        let peers = Vec::from_iter(members.map(|((peer, member), index)| PeerInfo {
+            address: development.translate_address(moved.get_address(member), index),
             ..peer
         }));
         self.admitted_ids = peers.iter().map(|peer| peer.id).collect();

@@ -10,7 +10,7 @@ use tiercert_types::{Epoch, EpochStart, Hash};
 
 use crate::{
     directory::{Directory, list_numbered_files},
-    error::{Result, tolerate_corruption, tolerate_damage},
+    error::{Error, Result, tolerate_corruption, tolerate_damage},
     file::NamedFile,
     value_file::{read_value, write_value_file},
 };
@@ -37,6 +37,17 @@ pub fn read_epoch_file(directory: &Path, chain_id: Hash, epoch: Epoch) -> Result
         .and_then(|file| file.map_or(Ok(None), |file| read_value::<(Hash, EpochStart)>(&file)));
     let Some((found_chain_id, start)) = tolerate_damage(result)?.flatten() else { return Ok(None) };
     Ok((found_chain_id == chain_id && start.info.epoch == epoch).then_some(start))
+}
+
+/// Returns the start in the highest epoch file, or `None` without one. It takes no lock, so the node may be running.
+pub fn read_latest_epoch_start(directory: &Path, chain_id: Hash) -> Result<Option<EpochStart>> {
+    let epochs = if directory.exists() {
+        list_numbered_files::<u64>(directory, EXTENSION)?
+    } else {
+        Default::default()
+    };
+    let Some(epoch) = epochs.into_iter().max().map(Epoch) else { return Ok(None) };
+    read_epoch_file(directory, chain_id, epoch)?.map(Some).ok_or(Error::DamagedEpoch { epoch })
 }
 
 /// Stores `start` durably, and sets aside a file of its epoch with any other content.

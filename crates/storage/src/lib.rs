@@ -31,6 +31,7 @@ mod writer;
 
 pub use archive::mark_archive;
 pub use directory::create_directory;
+pub use epochs::read_latest_epoch_start;
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
 pub use owner::Owner;

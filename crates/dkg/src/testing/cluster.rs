@@ -12,8 +12,12 @@ use crate::{
     Submission, encode_system_data,
 };
 
-pub const ELIGIBLE: Eligibility =
-    Eligibility { has_history: true, has_current_log: true, protocol_versions: &[5, 6] };
+pub const ELIGIBLE: Eligibility = Eligibility {
+    has_history: true,
+    has_current_log: true,
+    has_connections: true,
+    protocol_versions: &[5, 6],
+};
 /// 2.5 MB/s at the default block interval.
 const MAX_SYSTEM_DATA_BYTES: usize = 1_250_000;
 const MAX_BLOCKS_PER_STEP: usize = 2000;

@@ -54,6 +54,7 @@ fn an_unprepared_member_attests_only_for_the_old_set() {
     for eligibility in [
         Eligibility { has_history: false, ..ELIGIBLE },
         Eligibility { has_current_log: false, ..ELIGIBLE },
+        Eligibility { has_connections: false, ..ELIGIBLE },
         Eligibility { protocol_versions: &[5], ..ELIGIBLE },
     ] {
         let mut cluster = Cluster::new(4, 1, 7);

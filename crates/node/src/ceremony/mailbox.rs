@@ -1,12 +1,12 @@
 //! What the event loop and the `ceremony` thread exchange. Neither waits for the other's work.
 
-use std::{collections::VecDeque, task::Waker};
+use std::{collections::VecDeque, sync::Arc, task::Waker};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tiercert_dkg::ApprovedChange;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
-use tiercert_types::{Block, Epoch, Header, Health, NotReadyReason, VoteLogState};
+use tiercert_types::{Block, Epoch, EpochInfo, Header, Health, NotReadyReason, VoteLogState};
 use tokio::sync::oneshot;
 
 use crate::control::Response;
@@ -42,6 +42,10 @@ pub struct State {
     pub approval: Option<(Box<ApprovedChange>, oneshot::Sender<Response>)>,
     pub update: Option<Box<CeremonyUpdate>>,
     pub next_epoch: Option<NextEpoch>,
+    /// The next epoch of the running change, without its new threshold keys.
+    pub draft: Option<Arc<EpochInfo>>,
+    /// Whether the event loop has connected to enough members of `draft`.
+    pub has_connections: bool,
     /// The thread has stored every share that it can derive, up to this epoch.
     pub derived_epoch: Option<Epoch>,
     /// Whether the thread waits for a repair.

@@ -68,6 +68,17 @@ impl CeremonyThread {
             .cloned()
     }
 
+    /// Returns the epoch after `current` as the running change lists it, without its new threshold keys.
+    pub fn find_draft(&self, current: Epoch) -> Option<Arc<EpochInfo>> {
+        self.mailbox.state.lock().draft.clone().filter(|draft| draft.epoch == current + 1)
+    }
+
+    /// Lets this node attest for the set of `draft`, unless another change has replaced that.
+    pub fn confirm_connections(&self, draft: &Arc<EpochInfo>) {
+        let mut state = self.mailbox.state.lock();
+        state.has_connections |= state.draft.as_ref().is_some_and(|latest| Arc::ptr_eq(latest, draft));
+    }
+
     /// Returns `None` on a follower without keys, and once the keys are erased.
     pub fn get_vote_secret(&self) -> Option<VoteSecret> {
         self.files.get_vote_secret()

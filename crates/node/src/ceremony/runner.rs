@@ -11,7 +11,7 @@ use tiercert_dkg::{
 use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_storage::Reader;
-use tiercert_types::{Commitments, Epoch, EpochInfo, Genesis, Header, Height};
+use tiercert_types::{Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use super::{
     files::CeremonyFiles,
@@ -126,6 +126,8 @@ struct Runner<'a> {
     checkpoint_phase: u64,
     /// Whether the event loop's filter may be outdated. Without a change, a block causes no update.
     needs_update: bool,
+    /// The change whose draft the mailbox has.
+    draft_id: Option<Hash>,
     /// The sequence number and the step that were logged last.
     logged_step: Option<(u64, Step)>,
 }
@@ -152,6 +154,7 @@ impl<'a> Runner<'a> {
             ceremony: Ceremony::new(&resources.genesis, info, checkpoint)
                 .with_spool(move || Ok(Box::new(tempfile::tempfile_in(&directory)?))),
             needs_update: true,
+            draft_id: None,
             logged_step: None,
         })
     }
@@ -254,7 +257,7 @@ impl<'a> Runner<'a> {
         let (Resources { ledger, files, .. }, epoch) =
             (self.resources, self.ceremony.get_current_epoch().epoch);
         let NodeCondition { is_synced, is_follower, .. } = self.mailbox.state.lock().condition;
-        let mut next_members = self.ceremony.get_next_members().into_iter().flatten();
+        let mut next_members = self.ceremony.get_draft().into_iter().flat_map(|(_, draft)| &draft.members);
         self.has_left
             && self.participant.is_some()
             && is_synced
@@ -279,6 +282,11 @@ impl<'a> Runner<'a> {
         }
         let (ceremony, status) = (&self.ceremony, self.ceremony.get_status());
         self.resources.ledger.set_change_status(&status);
+        let (draft_id, draft) = ceremony.get_draft().unzip();
+        if std::mem::replace(&mut self.draft_id, draft_id) != draft_id {
+            let draft = draft.cloned().map(Arc::new);
+            self.mailbox.modify_state(|state| (state.draft, state.has_connections) = (draft, false));
+        }
         if let Some(change) = &status.change
             && self.logged_step.replace((change.sequence, change.step)) != self.logged_step
         {
@@ -296,8 +304,13 @@ impl<'a> Runner<'a> {
         let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
             let has_history = self.resources.reader.get_damaged_ranges().is_empty();
-            let eligibility =
-                Eligibility { has_history, has_current_log, protocol_versions: SUPPORTED_PROTOCOL_VERSIONS };
+            let has_connections = self.mailbox.state.lock().has_connections;
+            let eligibility = Eligibility {
+                has_history,
+                has_current_log,
+                has_connections,
+                protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
+            };
             own_chunks.extend(participant.collect_chunks(ceremony, &eligibility)?);
         }
         let update = Box::new(CeremonyUpdate { filter: ceremony.get_filter().clone(), own_chunks });

@@ -129,7 +129,7 @@ impl Driver<'_> {
                         self.handle_input(FollowerInput::Synced(sync_id));
                     }
                     self.post_own_chunks();
-                    self.standby.iter_mut().for_each(|standby| drop(standby.service.poll_next_epoch()));
+                    self.standby.iter_mut().for_each(|standby| drop(standby.service.poll_change()));
                 }
                 (standby, event) = StandbyDriver::wait_for_event(self.standby.as_mut()) => {
                     standby.handle_event(event, self.node.clock.read())

@@ -17,7 +17,7 @@ pub struct StandbyDriver<'a> {
 impl<'a> StandbyDriver<'a> {
     /// `start` is that of the present epoch, unless that is epoch 0.
     pub fn new(service: &'a mut PeerService, start: Option<&Arc<EpochStart>>) -> Self {
-        service.network.set_persistent_peers(&[]);
+        service.set_protocol_peers(Vec::new());
         let mut standby = Standby::new(service.epochs.clone());
         start.inspect(|start| standby.enter_epoch(start, false));
         Self { service, standby }

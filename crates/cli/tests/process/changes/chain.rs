@@ -12,14 +12,14 @@ use std::{
 
 use serde_json::Value;
 use tiercert_devnet::PortRange;
-use tiercert_dkg::CeremonyStatus;
+use tiercert_dkg::{CeremonyStatus, Step};
 use tiercert_types::{Role, State, Status};
 
 use crate::support::{
     ClusterSlot, Process, Workspace, create_transaction, fetch_json, send_request, wait_for, wait_for_status,
 };
 
-const MAX_NODE_COUNT: usize = 9;
+const MAX_NODE_COUNT: usize = 11;
 
 pub struct Chain {
     processes: BTreeMap<usize, Process>,
@@ -96,9 +96,16 @@ impl Chain {
 
     /// Starts followers with keys, whose upstreams are the present members.
     pub fn start_joiners(&mut self, nodes: &[usize]) {
-        let urls = String::from_iter(self.members.iter().map(|&member| format!(" {}", self.get_url(member))));
+        self.start_joiners_behind(nodes, &self.members.clone());
+    }
+
+    pub fn start_joiners_behind(&mut self, nodes: &[usize], upstreams: &[usize]) {
+        let urls =
+            String::from_iter(upstreams.iter().map(|&upstream| format!(" {}", self.get_url(upstream))));
         for &node in nodes {
-            self.generate_keys(node, "");
+            if !self.get_path(node, "vote.key").exists() {
+                self.generate_keys(node, "");
+            }
             self.initialize_node(node, &format!("--upstream{urls}"));
         }
         self.spawn_nodes(nodes);
@@ -192,6 +199,16 @@ impl Chain {
         condition: impl Fn(&CeremonyStatus) -> bool,
     ) -> CeremonyStatus {
         wait_for("the status of the change", || self.fetch_change(node).filter(&condition))
+    }
+
+    #[track_caller]
+    pub fn wait_for_missing_attestations(&self, count: usize) -> CeremonyStatus {
+        self.wait_for_change(0, |status| {
+            status
+                .change
+                .as_ref()
+                .is_some_and(|change| change.step == Step::Attest && change.waiting_for.len() == count)
+        })
     }
 
     /// Submits a transaction through `node`, and verifies its saved proof from the genesis on.

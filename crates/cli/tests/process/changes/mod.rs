@@ -45,24 +45,22 @@ fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys
 #[test]
 fn leaver_keeps_its_keys_until_the_new_set_has_saved_a_block() {
     let mut chain = Chain::start();
-    chain.start_joiners(&[4, 5, 6, 7]);
-    // Three joiners attest and stop, and the fourth cannot save a block alone.
-    chain.kill_nodes(&[7]);
+    // Three joiners attest and then lose their only upstream. The fourth cannot save a block alone.
+    chain.start_joiners_behind(&[4, 5, 6], &[3]);
+    chain.generate_keys(7, "");
     chain.approve_change(&[4, 5, 6, 7], "");
-    chain.wait_for_change(0, |status| {
-        status
-            .change
-            .as_ref()
-            .is_some_and(|change| change.step == Step::Attest && change.waiting_for.len() == 1)
-    });
-    chain.kill_nodes(&[4, 5, 6]);
-    chain.spawn_nodes(&[7]);
-    (0..4)
+    chain.wait_for_missing_attestations(1);
+    chain.kill_nodes(&[3]);
+    chain.start_joiners(&[7]);
+    (0..3)
         .for_each(|node| drop(wait_for_status(&chain.get_url(node), |status| status.role == Role::Follower)));
-    chain.kill_nodes(&[0, 1, 2, 3]);
+    chain.kill_nodes(&[0, 1, 2, 4, 5, 6]);
     assert!((0..4).all(|node| chain.get_path(node, "vote.key").exists()));
 
-    // Only one leaver returns, so the new set gets the last block from it.
+    // Only one leaver returns, and the three joiners get the last block from it.
+    (4..7).for_each(|node| {
+        chain.edit_file(node, "config.toml", |text| text.replace(&chain.get_url(3), &chain.get_url(2)))
+    });
     chain.spawn_nodes(&[2, 4, 5, 6]);
     chain.wait_for_next_epoch(&[4, 5, 6, 7]);
     wait_for_erasure(&chain, 2);
@@ -128,12 +126,7 @@ fn chain_runs_on_with_a_stalled_change_until_a_later_one_replaces_it() {
     let mut chain = Chain::start();
     chain.generate_keys(4, "");
     chain.approve_change(&[0, 1, 2, 3, 4], "");
-    chain.wait_for_change(0, |status| {
-        status
-            .change
-            .as_ref()
-            .is_some_and(|change| change.step == Step::Attest && change.waiting_for.len() == 1)
-    });
+    chain.wait_for_missing_attestations(1);
     (0..4).for_each(|node| chain.save_transaction(node));
     chain.wait_for_members();
 
@@ -142,6 +135,56 @@ fn chain_runs_on_with_a_stalled_change_until_a_later_one_replaces_it() {
     chain.start_joiners(&[5]);
     chain.change_members(&[5, 1, 2, 3], "");
     chain.assert_share_is_used(5);
+}
+
+#[test]
+fn change_waits_while_joiners_and_validators_cannot_connect() {
+    let (mut chain, nodes) = (Chain::start(), [0, 1, 2, 3, 4, 5, 6]);
+    chain.start_joiners(&[4, 5, 6]);
+    chain.kill_nodes(&[4, 5, 6]);
+    // The joiners listen on other ports than their entries name, and dial the validators at unused ones.
+    let genesis = fs::read_to_string(chain.get_path(4, "genesis.json")).unwrap();
+    for node in 4..7 {
+        let (listed, actual) = (chain.get_peer_address(node), chain.get_peer_address(node + 3));
+        chain.edit_file(node, "config.toml", |text| text.replace(&listed, &actual));
+        let replace_port = |text: String, index| {
+            text.replace(&chain.get_peer_address(index), &chain.get_api_address(index + 7))
+        };
+        chain.edit_file(node, "genesis.json", |text| (0..4).fold(text, replace_port));
+    }
+    chain.spawn_nodes(&[4, 5, 6]);
+    chain.approve_change(&nodes, "");
+    let status = chain.wait_for_missing_attestations(7);
+    chain.wait_for_change(0, |later| later.height > status.height + 15);
+    chain.wait_for_missing_attestations(7);
+
+    chain.kill_nodes(&[4, 5, 6]);
+    for node in 4..7 {
+        let (listed, actual) = (chain.get_peer_address(node), chain.get_peer_address(node + 3));
+        chain.edit_file(node, "config.toml", |text| text.replace(&actual, &listed));
+        chain.edit_file(node, "genesis.json", |_| genesis.clone());
+    }
+    chain.spawn_nodes(&[4, 5, 6]);
+    chain.wait_for_next_epoch(&nodes);
+}
+
+#[test]
+fn set_address_resumes_a_chain_whose_validators_have_all_moved_after_a_change() {
+    let (mut chain, members) = (Chain::start(), [3, 2, 1, 0]);
+    chain.change_members(&members, "");
+    chain.kill_nodes(&members);
+    for (node, index) in members.into_iter().flat_map(|node| (0..4).map(move |index| (node, index))) {
+        let address = chain.get_peer_address(4 + index);
+        let output = chain.workspace.run(&format!(
+            "set-address --config node-{node}/config.toml --index {index} --address {address}"
+        ));
+        assert_eq!(output.contains("listens on"), members[index] == node, "{output}");
+    }
+    chain.spawn_nodes(&members);
+    chain.wait_for_members();
+    // This roster still has the old addresses.
+    chain.change_members(&[0, 1, 2, 3], "");
+    chain.save_transaction(0);
 }
 
 #[test]
