@@ -94,6 +94,10 @@ impl Driver<'_> {
         first_inputs: impl Iterator<Item = Input<PeerId>>,
     ) -> Result<Exit> {
         self.apply_epoch();
+        self.supervisor
+            .get_validator_mut()
+            .into_iter()
+            .for_each(|validator| validator.inherit_readiness(self.node.ready_until_us));
         first_inputs.for_each(|input| self.handle_input(input));
         let notifier = self.node.notifier.clone();
         notifier.set_waker(self.service.network.get_waker());
@@ -204,9 +208,7 @@ impl Driver<'_> {
         self.node.log.flush();
         let Some(validator) = self.supervisor.get_validator_mut() else { return };
         self.node.nonce_requests.send_replies(|| validator.take_nonce_receipt());
-        self.node
-            .ledger
-            .set_health(validator.get_health(), self.node.clock.get_instant(validator.get_ready_until_us()));
+        self.node.publish_health(validator.get_health(), validator.get_ready_until_us());
     }
 
     /// Adapts the network, the API and the fault injector to the supervisor's epoch.

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use tiercert_api::{ApplicationHost, Command, Ledger};
 use tiercert_config::{CeremonyKeys, NodeConfig};
 use tiercert_storage::{Reader, Writer};
-use tiercert_types::{DurableState, Genesis, Height, PublicKey, TransactionIndex, ValidatorIndex};
+use tiercert_types::{DurableState, Genesis, Health, Height, PublicKey, TransactionIndex, ValidatorIndex};
 use tokio::{
     runtime::{Builder, Handle},
     signal::unix::Signal,
@@ -69,6 +69,8 @@ pub struct Node {
     pub notifier: Arc<Notifier>,
     pub completion_sender: mpsc::Sender<Completion>,
     pub nonce_requests: NonceRequests,
+    /// The monotonic time until which the present role is ready, or 0. The next role starts with it.
+    pub ready_until_us: u64,
     pub api_address: SocketAddr,
     /// That of the `http` thread.
     pub http_runtime: Handle,
@@ -135,6 +137,7 @@ impl Node {
             ceremony,
             clock: Clock::new(),
             nonce_requests: NonceRequests::default(),
+            ready_until_us: 0,
             config,
             genesis,
             reader,
@@ -148,6 +151,11 @@ impl Node {
             api_stop,
         };
         Ok((node, Channels { commands, control_commands, completions, stop_signals }))
+    }
+
+    pub fn publish_health(&mut self, health: &Health, ready_until_us: u64) {
+        self.ready_until_us = if health.not_ready_reason.is_none() { ready_until_us } else { 0 };
+        self.ledger.set_health(health, self.clock.get_instant(ready_until_us));
     }
 
     pub fn set_clock_offset_us(&mut self, offset_us: i64) {

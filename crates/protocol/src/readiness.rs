@@ -32,6 +32,8 @@ pub struct Readiness {
     up_validators: Bitmap,
     health: Health,
     ready_until_us: u64,
+    /// What this process has shown as a follower, before it became a validator.
+    pub inherited_until_us: u64,
     /// `None` before the first quorum.
     has_quorum: Option<bool>,
     /// When the quorum margin was last 0.
@@ -75,6 +77,7 @@ impl Readiness {
             up_validators: Bitmap::default(),
             health: Health { not_ready_reason: Some(NotReadyReason::Recovering), ..Health::default() },
             ready_until_us: 0,
+            inherited_until_us: 0,
             has_quorum: None,
             zero_margin_at_us: None,
             quorum_loss_count: 0,
@@ -118,7 +121,8 @@ impl Readiness {
             self.saved = (chain.get_saved_height(), context.now.monotonic_us);
         }
         self.ready_until_us = get_expiry_us(freshness, self.saved.1, chain, context)
-            .min(self.get_progress_expiry_us(context.timeouts.quorum_us));
+            .min(self.get_progress_expiry_us(context.timeouts.quorum_us))
+            .max(self.inherited_until_us);
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();

@@ -143,6 +143,13 @@ impl Timeouts {
         timeouts
     }
 
+    /// Takes over the measurements of the `previous` epoch.
+    pub fn continue_from(&mut self, previous: &Self) {
+        (self.certificate_samples, self.sync_samples, self.lateness_samples) =
+            (previous.certificate_samples, previous.sync_samples, previous.lateness_samples);
+        self.apply_samples();
+    }
+
     /// Until a transaction is repeated. With long block intervals, that is after the first block that could hold it,
     /// and still before its expiry.
     pub fn get_transaction_us(&self) -> u64 {

@@ -7,7 +7,7 @@ use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::Context as _;
 use tiercert_client::{Client, Options};
-use tiercert_config::{CeremonyKeys, NodeConfig};
+use tiercert_config::{NodeConfig, NodeKeys};
 use tiercert_devnet::Layout;
 use tiercert_dkg::{Approval, ApprovedChange, Change};
 use tiercert_node::control::{Request, send_request};
@@ -113,7 +113,9 @@ impl Operator {
         let (mut directories, mut keys) = (Vec::new(), Vec::new());
         for local in members.iter().filter_map(|node| self.layout.validators.get(node)) {
             keys.push(
-                CeremonyKeys::read(&NodeConfig::read(&local.config)?)?.context("a validator has no keys")?,
+                NodeKeys::read(&NodeConfig::read(&local.config)?)?
+                    .and_then(|keys| keys.secrets)
+                    .context("a validator has no keys")?,
             );
             directories.push(local.data_dir.clone());
         }

@@ -66,7 +66,8 @@ pub fn run_follower(
         own_id: service.as_ref().map(|service| service.epochs.get_own_id()),
         nonce_secret: rand::random(),
     };
-    let follower = Follower::new(setup, node.clock.read())?;
+    let mut follower = Follower::new(setup, node.clock.read())?;
+    follower.inherit_readiness(node.ready_until_us);
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let mut driver = Driver {
         node,
@@ -194,7 +195,7 @@ impl Driver<'_> {
         node.log.flush();
         node.nonce_requests.send_replies(|| follower.take_nonce_receipt());
         let health = Health { not_ready_reason: follower.get_not_ready_reason(), ..Health::default() };
-        node.ledger.set_health(&health, node.clock.get_instant(follower.get_ready_until_us()));
+        node.publish_health(&health, follower.get_ready_until_us());
         node.clock.get_wake_instant(deadline_us).into()
     }
 

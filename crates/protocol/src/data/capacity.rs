@@ -96,6 +96,7 @@ impl Delivery {
     }
 }
 
+#[derive(Clone)]
 struct Sample {
     delivery: Delivery,
     /// The size at which the block would have been just in time.
@@ -165,6 +166,16 @@ impl Capacity {
             min_bytes: initial_bytes,
             own_limit: (0, 0),
             disk_rate: DiskRate::default(),
+        }
+    }
+
+    /// Takes over the measurements of the `previous` epoch, whose links mostly stay.
+    pub fn continue_from(&mut self, previous: &Self) {
+        if self.uses_feedback == previous.uses_feedback {
+            (self.samples, self.link_limits) = (previous.samples.clone(), previous.link_limits.clone());
+            self.estimate_bytes = previous.estimate_bytes.min(self.max_block_bytes);
+            (self.min_bytes, self.own_limit) =
+                (previous.min_bytes.min(self.initial_bytes), previous.own_limit);
         }
     }
 

@@ -45,6 +45,7 @@ pub struct Follower {
     /// When the last new block arrived.
     block_at_us: Option<u64>,
     ready_until_us: u64,
+    inherited_until_us: u64,
     not_ready_reason: Option<NotReadyReason>,
     /// By upstream, the earliest time of the next warning.
     next_warning_at_us: Vec<u64>,
@@ -63,6 +64,7 @@ impl Follower {
             started_at_us: now.monotonic_us,
             block_at_us: None,
             ready_until_us: 0,
+            inherited_until_us: 0,
             not_ready_reason: Some(NotReadyReason::CatchingUp),
             next_warning_at_us: vec![0; upstream_count],
             statistics: FollowerStatistics {
@@ -74,6 +76,11 @@ impl Follower {
             genesis,
             replica,
         })
+    }
+
+    /// Takes the time until which the validator of this process was ready when it left the set.
+    pub fn inherit_readiness(&mut self, validator_until_us: u64) {
+        self.inherited_until_us = validator_until_us;
     }
 
     pub fn handle(&mut self, input: FollowerInput, now: Time) {
@@ -206,7 +213,8 @@ impl Follower {
             replica.get_saved_height(),
             min_issue_time_us,
         );
-        let ready_until_us = self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us);
+        let ready_until_us =
+            self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us).max(self.inherited_until_us);
         let is_fresh = !timers.poll(ready_until_us);
         let previous_until_us = std::mem::replace(&mut self.ready_until_us, ready_until_us);
         if previous_until_us < ready_until_us && is_fresh {

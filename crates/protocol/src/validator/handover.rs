@@ -19,6 +19,13 @@ impl Validator {
             .then(|| self.chain.find_next_start(&self.info))?
     }
 
+    /// Takes [`Follower::get_ready_until_us`](crate::follower::Follower::get_ready_until_us) of the role that has just
+    /// ended, so that clients see no gap. A validator's bound on its preliminary height is the shorter one.
+    pub fn inherit_readiness(&mut self, follower_until_us: u64) {
+        self.readiness.inherited_until_us =
+            follower_until_us.saturating_sub(8000 * self.config.parameters.max_delay_ms);
+    }
+
     /// Returns the id of a sync that the caller passes to the driver.
     pub(crate) fn reserve_sync(&mut self) -> SyncId {
         self.log.reserve_sync()
@@ -57,8 +64,13 @@ impl Validator {
         };
         let mut next = Self::with_log(setup, node, self.log, now);
         next.chain.continue_from(self.chain);
+        next.context.timeouts.continue_from(&self.context.timeouts);
+        next.transactions.capacity.continue_from(&self.transactions.capacity);
         next.transactions.continue_from(&self.transactions, &next.context);
         next.context.nonce_key = self.context.nonce_key;
+        let lifetime_us = next.context.nonce_relay.get_mut().lifetime_us;
+        next.context.nonce_relay = self.context.nonce_relay;
+        next.context.nonce_relay.get_mut().lifetime_us = lifetime_us;
         next.executions = self.executions.enter_epoch();
         next.freshness = self.freshness.enter_epoch();
         (next.readiness, next.health, next.traces) = (self.readiness, self.health, self.traces);

@@ -2,7 +2,11 @@
 
 mod chain;
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::PathBuf,
+};
 
 use tiercert_dkg::Step;
 use tiercert_types::{DrainState, Role};
@@ -40,6 +44,23 @@ fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys
     wait_for_erasure(&chain, 3);
     [0, 3].into_iter().for_each(|node| chain.save_transaction(node));
     assert!((4..8).all(|node| chain.get_path(node, "vote.key").exists()));
+}
+
+#[test]
+fn joiner_and_leaver_stay_ready_through_their_change_of_role() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4]);
+    chain.wait_until_ready(4, Role::Follower);
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    // A node that is not ready ends its streams.
+    let streams = [0, 4].map(|node| {
+        agent.get(format!("{}/v1/finality/stream?level=full", chain.get_url(node))).call().unwrap()
+    });
+    chain.change_members(&[4, 1, 2, 3], "");
+    for stream in streams {
+        let lines = BufReader::new(stream.into_body().into_reader()).lines().map(Result::unwrap);
+        assert_eq!(lines.filter(|line| line.contains(r#""epoch":1"#)).take(20).count(), 20);
+    }
 }
 
 #[test]
@@ -224,14 +245,18 @@ fn damaged_starts_of_an_earlier_and_the_present_epoch_are_fetched_from_peers() {
     let (mut chain, members) = (Chain::start(), [0, 1, 2, 3]);
     chain.change_members(&members, "--refresh-shares");
     chain.change_members(&members, "--set max_delay_ms=120");
-    for name in ["data/0000000001.epoch", "data/0000000002.epoch"] {
+    for epoch in [1, 2] {
         chain.kill_nodes(&[3]);
-        let path = chain.get_path(3, name);
+        let path = chain.get_path(3, &format!("data/{epoch:010}.epoch"));
         let content = fs::read(&path).unwrap();
         fs::write(&path, &content[..content.len() / 2]).unwrap();
         chain.spawn_nodes(&[3]);
-        wait_for("the repair", || fs::read(&path).ok().filter(|repaired| *repaired == content));
+        // The certificates of a peer's copy may have other signers.
+        wait_for("the repair", || fs::read(&path).ok().filter(|repaired| repaired.len() == content.len()));
         chain.wait_for_members();
+        let [expected, actual] =
+            [0, 3].map(|node| fetch_json(&format!("{}/v1/epochs/{epoch}", chain.get_url(node))));
+        assert_eq!(actual["validator_data_hash"], expected["validator_data_hash"]);
     }
     chain.assert_share_is_used(3);
 }
