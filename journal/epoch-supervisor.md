@@ -45,4 +45,4 @@ These runs precede the commit gate. They charge no time for CPU work or connecti
 
 ## Open
 
-- A new instance opens its connections only at the entry, and starts with new timing samples and a small block size.
+- A joiner starts with new timing samples and a small block size.

@@ -37,5 +37,11 @@ The memory excludes the page cache of the temporary file.
 | How many dealers send at once | All of them offer 339 MB to a proposer that takes 1.25 MB | A window of 16 MiB. Each completion or timeout asks the next |
 | Who verifies a roster's proofs | Every node, at about 2 ms a joiner | The approvers, of whom f+1 are correct |
 
-**Open.** With any absentee, the freeze waits for f+1 distinct proposers: 167 of the 224 blocks above. At 500 ms that is 112 s before any network
-delay, against a goal of 120 s.
+## The wait for complaints
+
+With any absentee, the freeze waited for f+1 distinct proposers: 167 of the 224 blocks above. On real processes that step took 17 s from 100 to 200
+validators, and 44 s from 250 to 500. From 500 to 1,000 it alone needs 84 s of the 120 s goal.
+
+The wait guarantees that a correct proposer can include each complaint. A censored complainer gets no share, like an absent validator, and secrecy is not
+affected. The default `min_attestations` accepts f'/4 of those anyway. So with at most f'/8 silent parties the freeze now waits for 32 proposers, or 16 s.
+Harm then needs 32 faulty proposers in a row, and leaves 7/8 of the new set's margin. Sets of up to 96 validators wait as before.

@@ -59,6 +59,16 @@ pub(crate) struct Progress {
     pub faults: BTreeSet<(PartyIndex, FaultKind)>,
 }
 
+/// The distinct proposers that the freeze awaits while few attestations are missing. See `journal/key-ceremony.md`.
+const SHORT_WAIT_PROPOSER_COUNT: usize = 32;
+
+/// One of f+1 proposers is correct, and includes the pending complaints. If at most f'/8 parties are silent, censoring
+/// all of them denies half as many shares as the default `min_attestations` accepts, so the wait may be shorter.
+fn count_required_proposers([old_fault_bound, new_fault_bound]: [usize; 2], silent_count: usize) -> usize {
+    let max_count = if silent_count <= new_fault_bound / 8 { SHORT_WAIT_PROPOSER_COUNT } else { usize::MAX };
+    max_count.min(old_fault_bound + 1)
+}
+
 impl Progress {
     pub fn new(plan: Arc<Plan>) -> Self {
         let empty_set = Bitmap::new(plan.parties.len());
@@ -119,13 +129,14 @@ impl Progress {
         if is_in_new_set { self.new_attesters.contains(party) } else { self.old_attesters.contains(party) }
     }
 
-    /// Returns how many more distinct proposers must pass before a missing attestation stops delaying the freeze. One
-    /// of f+1 is correct, and includes the pending complaints.
+    /// Returns how many more distinct proposers must pass before a missing attestation stops delaying the freeze.
     pub fn count_missing_proposers(&self) -> usize {
-        match self.plan.key_action {
-            KeyAction::KeepShares => 0,
-            _ => (self.plan.current.get_fault_bound() + 1).saturating_sub(self.proposers.count()),
+        if self.plan.key_action == KeyAction::KeepShares {
+            return 0;
         }
+        let silent_count = self.plan.iter_parties().filter(|&party| !self.has_attested(party)).count();
+        let fault_bounds = [self.plan.current.get_fault_bound(), self.plan.draft.get_fault_bound()];
+        count_required_proposers(fault_bounds, silent_count).saturating_sub(self.proposers.count())
     }
 
     pub fn can_freeze(&self) -> bool {
@@ -133,5 +144,18 @@ impl Progress {
             || (self.count_missing_proposers() == 0
                 && self.old_attesters.count() >= self.plan.current.get_threshold()
                 && self.new_attesters.count() >= self.plan.min_attestations)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_set_with_few_silent_parties_awaits_fewer_than_f_plus_1_proposers() {
+        let cases = [([166, 333], 41), ([166, 333], 42), ([166, 7], 1), ([31, 333], 1), ([1, 1], 1)];
+        let counts =
+            cases.map(|(fault_bounds, silent_count)| count_required_proposers(fault_bounds, silent_count));
+        assert_eq!(counts, [32, 167, 167, 32, 2]);
     }
 }
