@@ -23,6 +23,8 @@ use crate::control::Reply;
 const CHECKPOINT_BLOCK_COUNT: u64 = 256;
 /// Between two reads of what the log has not stored yet.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A forced handover is noticed within this time.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a failure of the disk, or at a damaged block.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -171,11 +173,13 @@ impl<'a> Runner<'a> {
                         .map_err(|error| format!("{error:#}")),
                 );
             }
+            // All blocks of an ended epoch are stored.
+            let has_ended = reader.get_epoch() > epoch;
             match retry_until_success(mailbox, || self.read_next_block()) {
                 Some((header, system_data)) if header.get_epoch() == epoch => {
                     self.apply_block(&header, &system_data)?
                 }
-                Some(_) if reader.get_epoch() > epoch => break,
+                _ if has_ended => break,
                 Some(_) => thread::sleep(POLL_INTERVAL),
                 None => {
                     self.publish_state()?;
@@ -201,7 +205,14 @@ impl<'a> Runner<'a> {
         let mut state = self.mailbox.state.lock();
         state.is_failing = false;
         match state.blocks.front().map(|(header, _)| header.get_height()) {
-            None if state.approval.is_none() => self.mailbox.changed.wait(&mut state),
+            // No block announces the start of the next epoch.
+            None if state.approval.is_none() => {
+                let is_ready = self.ceremony.get_ready_height().is_some();
+                _ = self
+                    .mailbox
+                    .changed
+                    .wait_for(&mut state, if is_ready { POLL_INTERVAL } else { IDLE_TIMEOUT })
+            }
             Some(height) if height > self.ceremony.get_next_height() => {
                 _ = self.mailbox.changed.wait_for(&mut state, POLL_INTERVAL)
             }

@@ -75,6 +75,7 @@ fn leaver_keeps_its_keys_until_the_new_set_has_saved_a_block() {
     chain.start_joiners(&[7]);
     (0..3)
         .for_each(|node| drop(wait_for_status(&chain.get_url(node), |status| status.role == Role::Follower)));
+    chain.wait_for_change(0, |status| status.epoch.0 == 1 && status.change.is_none());
     chain.kill_nodes(&[0, 1, 2, 4, 5, 6]);
     assert!((0..4).all(|node| chain.get_path(node, "vote.key").exists()));
 
