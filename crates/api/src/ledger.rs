@@ -280,6 +280,9 @@ impl Ledger {
         chain.epoch_starts.retain(|start| start.info.epoch > stored_epoch);
         chain.epoch_info = start.info.clone();
         chain.epoch_starts.push(start);
+        drop(chain);
+        // The next block may need the votes of joiners, which wait for this start on their replication streams.
+        self.notify_all_levels();
     }
 
     /// `None` makes the role that of a follower.

@@ -53,7 +53,7 @@ pub struct Driver<'a> {
 pub enum Exit {
     /// By a signal.
     Stopped,
-    /// The node continues as a follower. The preliminary and full heights of its ledger are the tip of its log.
+    /// The node continues as a follower. The full height of its ledger is the tip of its log.
     Left,
 }
 
@@ -180,12 +180,11 @@ impl Driver<'_> {
                 self.service.network.send(recipient, bytes, priority)
             }
             Completion::Repair(record @ Record::EpochStart(_)) => self.node.log.append(record),
-            Completion::EpochEnded(epoch) if epoch == self.supervisor.get_epoch_info().epoch => {
-                let status = self.node.ledger.get_status();
-                self.has_epoch_ended = status.preliminary_height == status.full_height;
+            Completion::EpochEnded(epoch) => {
+                self.has_epoch_ended |= epoch == self.supervisor.get_epoch_info().epoch
             }
-            // These are left from an earlier role or epoch.
-            Completion::JobFinished { .. } | Completion::Repair(_) | Completion::EpochEnded(_) => {}
+            // These are left from an earlier role.
+            Completion::JobFinished { .. } | Completion::Repair(_) => {}
             Completion::ReadableBlock(bytes) => {
                 self.supervisor.handle_loopback(bytes, self.node.clock.read());
                 self.execute_outputs()

@@ -70,6 +70,7 @@ pub fn run_follower(
     follower.inherit_readiness(node.ready_until_us);
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let mut driver = Driver {
+        inherited_height: node.ledger.get_status().preliminary_height,
         node,
         follower,
         upstreams,
@@ -98,6 +99,8 @@ struct Driver<'a> {
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwards: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     chunk_sender: ChunkSender,
+    /// The preliminary height of the ledger at the start of this role.
+    inherited_height: u64,
     standby: Option<StandbyDriver<'a>>,
 }
 
@@ -219,6 +222,8 @@ impl Driver<'_> {
             }
             FollowerOutput::Append(record) => log.append(record),
             FollowerOutput::Sync(sync_id) => log.request_sync(sync_id),
+            // The validator of this process has published it.
+            FollowerOutput::Preliminary { block, .. } if block.header.height <= self.inherited_height => {}
             FollowerOutput::Preliminary { block, aggregate } => {
                 let (is_synced, state) = (self.follower.get_not_ready_reason().is_none(), log.get_state());
                 ceremony.publish_block(
