@@ -2,34 +2,17 @@
 
 use std::{arch::x86_64::*, mem::transmute};
 
+use crate::padding::{Block, INITIAL_STATE, ROUND_CONSTANTS, count_blocks, write_padded};
+
 pub const LANE_COUNT: usize = 16;
 
-const BLOCK_BYTES: usize = 64;
-/// The byte 0x80 and the 64-bit length.
-const MIN_PADDING_BYTES: usize = 9;
 /// A group that fills fewer lanes on average is left to the SHA instructions.
 const MIN_USED_LANES: usize = 8;
-
-const INITIAL_STATE: [u32; 8] =
-    [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a, 0x510e_527f, 0x9b05_688c, 0x1f83_d9ab, 0x5be0_cd19];
-#[rustfmt::skip]
-const ROUND_CONSTANTS: [u32; 64] = [
-    0x428a_2f98, 0x7137_4491, 0xb5c0_fbcf, 0xe9b5_dba5, 0x3956_c25b, 0x59f1_11f1, 0x923f_82a4, 0xab1c_5ed5,
-    0xd807_aa98, 0x1283_5b01, 0x2431_85be, 0x550c_7dc3, 0x72be_5d74, 0x80de_b1fe, 0x9bdc_06a7, 0xc19b_f174,
-    0xe49b_69c1, 0xefbe_4786, 0x0fc1_9dc6, 0x240c_a1cc, 0x2de9_2c6f, 0x4a74_84aa, 0x5cb0_a9dc, 0x76f9_88da,
-    0x983e_5152, 0xa831_c66d, 0xb003_27c8, 0xbf59_7fc7, 0xc6e0_0bf3, 0xd5a7_9147, 0x06ca_6351, 0x1429_2967,
-    0x27b7_0a85, 0x2e1b_2138, 0x4d2c_6dfc, 0x5338_0d13, 0x650a_7354, 0x766a_0abb, 0x81c2_c92e, 0x9272_2c85,
-    0xa2bf_e8a1, 0xa81a_664b, 0xc24b_8b70, 0xc76c_51a3, 0xd192_e819, 0xd699_0624, 0xf40e_3585, 0x106a_a070,
-    0x19a4_c116, 0x1e37_6c08, 0x2748_774c, 0x34b0_bcb5, 0x391c_0cb3, 0x4ed8_aa4a, 0x5b9c_ca4f, 0x682e_6ff3,
-    0x748f_82ee, 0x78a5_636f, 0x84c8_7814, 0x8cc7_0208, 0x90be_fffa, 0xa450_6ceb, 0xbef9_a3f7, 0xc671_78f2,
-];
 
 /// The truth tables of the ternary logic instruction.
 const PARITY: i32 = 0x96;
 const CHOICE: i32 = 0xca;
 const MAJORITY: i32 = 0xe8;
-
-type Block = [u8; BLOCK_BYTES];
 
 /// Exists only if the processor has the instructions.
 pub struct LaneHasher {
@@ -50,8 +33,7 @@ impl LaneHasher {
     ) -> Option<[[u8; 32]; LANE_COUNT]> {
         let mut block_counts = [0; LANE_COUNT];
         for (count, parts) in block_counts.iter_mut().zip(group) {
-            *count = (parts.iter().map(|part| part.len()).sum::<usize>() + MIN_PADDING_BYTES)
-                .div_ceil(BLOCK_BYTES);
+            *count = count_blocks(parts);
         }
         let stride = block_counts.into_iter().fold(1, usize::max);
         if block_counts.iter().sum::<usize>() < MIN_USED_LANES * stride {
@@ -60,13 +42,7 @@ impl LaneHasher {
         self.blocks.clear();
         self.blocks.resize(LANE_COUNT * stride, [0; _]);
         for ((blocks, parts), count) in self.blocks.chunks_mut(stride).zip(group).zip(block_counts) {
-            let (bytes, mut length) = (blocks[..count].as_flattened_mut(), 0);
-            for part in parts {
-                bytes[length..][..part.len()].copy_from_slice(part);
-                length += part.len();
-            }
-            bytes[length] = 0x80;
-            bytes[count * BLOCK_BYTES - 8..].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+            write_padded(parts, &mut blocks[..count]);
         }
         // SAFETY: `self` proves that the processor has the target features.
         Some(unsafe { hash_padded(&self.blocks, stride, &block_counts) })

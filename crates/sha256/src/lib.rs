@@ -1,7 +1,12 @@
-//! SHA-256 of many messages at once: 16 in vector lanes where the processor has AVX-512, and with `sha2` otherwise.
+//! SHA-256 of many messages at once: 16 in vector lanes where the processor has AVX-512, two with its SHA instructions, and
+//! with `sha2` otherwise.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod padding;
+#[cfg(target_arch = "x86_64")]
+mod sha_extensions;
 
 use sha2::{Digest, Sha256};
 
@@ -25,7 +30,7 @@ pub fn hash_messages<'a, const PART_COUNT: usize>(
 ) -> Vec<[u8; 32]> {
     let (mut digests, mut group) = (Vec::with_capacity(messages.size_hint().0), Vec::new());
     #[cfg(target_arch = "x86_64")]
-    let mut hasher = avx512::LaneHasher::detect();
+    let (mut hasher, mut pair_hasher) = (avx512::LaneHasher::detect(), sha_extensions::PairHasher::detect());
     loop {
         group.clear();
         group.extend(messages.by_ref().take(GROUP_SIZE));
@@ -35,6 +40,13 @@ pub fn hash_messages<'a, const PART_COUNT: usize>(
         #[cfg(target_arch = "x86_64")]
         if let Some(lanes) = hasher.as_mut().and_then(|hasher| hasher.hash_group(&group)) {
             digests.extend_from_slice(&lanes[..group.len()]);
+            continue;
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(hasher) = &mut pair_hasher {
+            let (pairs, unpaired) = group.as_chunks();
+            pairs.iter().for_each(|pair| digests.extend(hasher.hash_pair(pair)));
+            digests.extend(unpaired.iter().map(|parts| hash_message(parts)));
             continue;
         }
         digests.extend(group.iter().map(|parts| hash_message(parts)));
