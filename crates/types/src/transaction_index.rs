@@ -1,6 +1,9 @@
 //! The heights of recently included transactions.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    hash::Hasher,
+};
 
 use crate::{Block, Genesis, Hash, Height, MAX_BLOCK_EXPIRY_MS};
 
@@ -11,7 +14,19 @@ const BUCKET_MS: u64 = 1000;
 pub type IdHasher = foldhash::fast::RandomState;
 
 /// The first 128 bits of an id. A collision can only reject the second transaction of a crafted pair.
-type IdPrefix = [u64; 2];
+///
+/// Its words have 32 bits, so that an entry takes 20 bytes and no padding.
+#[derive(PartialEq, Eq)]
+struct IdPrefix([u32; 4]);
+
+impl std::hash::Hash for IdPrefix {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u128(self.0.iter().fold(0, |bits, &word| bits << 32 | u128::from(word)));
+    }
+}
+
+/// The low 32 bits of a height. The retained heights span far fewer, so the latest height supplies the other bits.
+type ShortHeight = u32;
 
 /// Maps the ids in final blocks to their heights, until [`TransactionIndex::RETENTION_MS`] after expiry.
 ///
@@ -19,14 +34,14 @@ type IdPrefix = [u64; 2];
 /// eviction drops a whole group. Eviction follows slot time, never the local clock.
 #[derive(Default)]
 pub struct TransactionIndex {
-    buckets: BTreeMap<u64, HashMap<IdPrefix, Height, IdHasher>>,
+    buckets: BTreeMap<u64, HashMap<IdPrefix, ShortHeight, IdHasher>>,
     /// The slot time of each inserted block after the horizon, and of the last one at or before it.
     slot_times_ms: BTreeMap<Height, u64>,
 }
 
 fn get_prefix(id: &Hash) -> IdPrefix {
     let (words, _) = id.0.as_chunks();
-    [u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])]
+    IdPrefix(std::array::from_fn(|index| u32::from_le_bytes(words[index])))
 }
 
 impl TransactionIndex {
@@ -48,7 +63,7 @@ impl TransactionIndex {
         for group in entries.chunk_by(|first, second| first.0 == second.0) {
             let bucket = self.buckets.entry(group[0].0).or_default();
             bucket.reserve(group.len());
-            bucket.extend(group.iter().map(|(_, id)| (get_prefix(id), block.header.get_height())));
+            bucket.extend(group.iter().map(|(_, id)| (get_prefix(id), block.header.height as ShortHeight)));
         }
         self.slot_times_ms.insert(block.header.get_height(), slot_time_ms);
         let horizon_ms = self.get_horizon_ms();
@@ -87,12 +102,46 @@ impl TransactionIndex {
     }
 
     pub fn get_height(&self, id: &Hash, expires_at_ms: u64) -> Option<Height> {
-        self.buckets.get(&(expires_at_ms / BUCKET_MS))?.get(&get_prefix(id)).copied()
+        self.buckets
+            .get(&(expires_at_ms / BUCKET_MS))?
+            .get(&get_prefix(id))
+            .map(|&height| self.expand_height(height))
     }
 
     /// As [`TransactionIndex::get_height`] when the expiry is unknown, at one lookup per group.
     pub fn find_height(&self, id: &Hash) -> Option<Height> {
         let prefix = get_prefix(id);
-        self.buckets.values().rev().find_map(|bucket| bucket.get(&prefix).copied())
+        self.buckets
+            .values()
+            .rev()
+            .find_map(|bucket| bucket.get(&prefix))
+            .map(|&height| self.expand_height(height))
+    }
+
+    fn expand_height(&self, short_height: ShortHeight) -> Height {
+        let (&latest, _) =
+            self.slot_times_ms.last_key_value().expect("each entry belongs to an inserted block");
+        latest - u64::from((latest.0 as ShortHeight).wrapping_sub(short_height))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Header, Transaction};
+
+    #[test]
+    fn heights_are_exact_on_both_sides_of_a_multiple_of_2_to_the_32() {
+        let (mut index, heights) = (TransactionIndex::default(), [(1 << 32) - 1, (1 << 32) + 1, 1 << 32]);
+        let build_transaction =
+            |height: u64| Transaction { payload: height.to_string().into(), expires_at_ms: 9000 };
+        for height in heights {
+            let header = Header { height, ..Header::default() };
+            index.insert_block(&Block::seal(header, Default::default(), [&build_transaction(height)]), 1000);
+        }
+        for height in heights {
+            let id = build_transaction(height).compute_id();
+            assert_eq!([index.get_height(&id, 9000), index.find_height(&id)], [Some(Height(height)); 2]);
+        }
     }
 }
