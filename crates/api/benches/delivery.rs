@@ -1,5 +1,5 @@
 //! Measures the time from a publication until clients on loopback have read it, with certificates of 1,000
-//! validators. Run it with `cargo bench -p tiercert-api`, and a descriptor limit of at least 11,000.
+//! validators. Run it with `cargo bench -p tiercert-api --bench delivery`, and a descriptor limit of at least 11,000.
 
 #![forbid(unsafe_code)]
 #![expect(dead_code, reason = "the benchmark uses a part of the tests' support modules")]
