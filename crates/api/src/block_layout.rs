@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::Serialize;
-use tiercert_types::{Block, Hash, Header, Height, Transaction};
+use tiercert_types::{Block, ENTRY_HEADER_BYTES, Hash, Header, Height, Transaction};
 use utoipa::ToSchema;
 
 use crate::{error::Result, json::append_json, ledger::Ledger};
@@ -26,7 +26,8 @@ pub(crate) struct BlockDocument {
 struct Part {
     json_offset: usize,
     body_range: Range<usize>,
-    body_hash: Hash,
+    /// As in storage, it detects damage of the disk.
+    body_checksum: u32,
 }
 
 pub(crate) struct BlockLayout {
@@ -37,6 +38,17 @@ pub(crate) struct BlockLayout {
     entries_length: usize,
     /// Never empty.
     parts: Vec<Part>,
+}
+
+/// Writes the JSON of a [`Transaction`]. Serde would spend most of its time scanning the hex for escapes.
+fn append_transaction(json: &mut Vec<u8>, payload: &[u8], expires_at_ms: u64) {
+    json.extend_from_slice(br#"{"payload":""#);
+    let start = json.len();
+    json.resize(start + 2 * payload.len(), 0);
+    const_hex::encode_to_slice(payload, &mut json[start..]).expect("the buffer has two digits for each byte");
+    json.extend_from_slice(br#"","expires_at_ms":"#);
+    append_json(json, &expires_at_ms);
+    json.push(b'}');
 }
 
 impl BlockLayout {
@@ -52,7 +64,7 @@ impl BlockLayout {
         let mut layout = Self { height, prefix, body_length, entries_length, parts: Vec::new() };
         // An upper bound, so that the buffer is never reallocated.
         let mut json = Vec::with_capacity(1024 + 2 * entries_length + 32 * block.transaction_ids.len());
-        let mut sizes = Block::decode_transactions(&block.body).map(|entry| entry.get_encoded_size());
+        let mut sizes = block.iter_entries().map(|(payload, _)| ENTRY_HEADER_BYTES + payload.len());
         let mut end = 0;
         while layout.parts.is_empty() || end < entries_length {
             let start = end;
@@ -61,28 +73,28 @@ impl BlockLayout {
             {
                 end += size;
             }
-            let entries = block.body.slice(start..end);
+            let entries = &block.body[start..end];
             let part = Part {
                 json_offset: json.len(),
                 body_range: start..end,
-                body_hash: Hash::compute(&[&entries]),
+                body_checksum: crc32fast::hash(entries),
             };
-            layout.append_part(&mut json, &part, &entries);
+            layout.append_part(&mut json, &part, entries);
             layout.parts.push(part);
         }
         (layout, json.into())
     }
 
-    fn append_part(&self, json: &mut Vec<u8>, part: &Part, entries: &Bytes) {
+    fn append_part(&self, json: &mut Vec<u8>, part: &Part, entries: &[u8]) {
         let is_first = part.body_range.start == 0;
         if is_first {
             json.extend_from_slice(&self.prefix);
         }
-        for (index, transaction) in Block::decode_transactions(entries).enumerate() {
+        for (index, (payload, expires_at_ms)) in Block::decode_entries(entries).enumerate() {
             if index > 0 || !is_first {
                 json.push(b',');
             }
-            append_json(json, &transaction);
+            append_transaction(json, payload, expires_at_ms);
         }
         if part.body_range.end == self.entries_length {
             json.extend_from_slice(JSON_SUFFIX);
@@ -94,7 +106,7 @@ impl BlockLayout {
         let part = &self.parts[self.parts.partition_point(|part| part.json_offset <= json_offset) - 1];
         let stored =
             ledger.reader.read_unverified_body(self.height, self.body_length, part.body_range.clone());
-        let entries = match stored.filter(|entries| Hash::compute(&[entries]) == part.body_hash) {
+        let entries: Bytes = match stored.filter(|entries| crc32fast::hash(entries) == part.body_checksum) {
             Some(entries) => entries.into(),
             // The block is not stored yet, or this read records its damage.
             None => ledger.load_block(self.height)?.body.slice(part.body_range.clone()),

@@ -290,8 +290,12 @@ impl Block {
 
     /// Iterates over `(payload, expires_at_ms)` without copying.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        let mut remaining = &self.body[..];
-        std::iter::from_fn(move || take_entry(&mut remaining))
+        Self::decode_entries(&self.body)
+    }
+
+    /// Likewise for a run of whole entries of a body.
+    pub fn decode_entries(mut entries: &[u8]) -> impl Iterator<Item = (&[u8], u64)> {
+        std::iter::from_fn(move || take_entry(&mut entries))
             .map(|(payload, expiry)| (payload, u64::from_be_bytes(*expiry)))
     }
 

@@ -70,7 +70,7 @@ pub use status::{
     ApplicationState, ApplicationStatus, Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState,
 };
 pub use transaction::{
-    ClientId, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
-    compute_transaction_id,
+    ClientId, ENTRY_HEADER_BYTES, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS,
+    Transaction, compute_transaction_id,
 };
 pub use transaction_index::{IdHasher, TransactionIndex};

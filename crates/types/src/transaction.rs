@@ -14,7 +14,7 @@ pub const MAX_SUBMISSION_EXPIRY_MS: u64 = 120_000;
 /// How far `expires_at_ms` may be ahead of the slot time of the block that holds the transaction.
 pub const MAX_BLOCK_EXPIRY_MS: u64 = 125_000;
 /// Each transaction in a body is `expires_at_ms:u64 | payload_length:u32 | payload`.
-const ENTRY_HEADER_BYTES: usize = 12;
+pub const ENTRY_HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

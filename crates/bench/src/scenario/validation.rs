@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tiercert_crypto::MAX_SHARE_WIDTH;
 use tiercert_types::{
-    MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS, Transaction,
+    ENTRY_HEADER_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS,
     batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH},
 };
 use toml::Value;
@@ -354,9 +354,8 @@ impl Scenario {
             "load.batches",
             "has random payloads, so it allows no `[application]`",
         )?;
-        let largest =
-            Transaction { payload: vec![0; self.load.transaction_bytes[1]].into(), expires_at_ms: 0 };
-        let max_length = MAX_BATCH_LENGTH.min(MAX_BATCH_BYTES / largest.get_encoded_size());
+        let max_length =
+            MAX_BATCH_LENGTH.min(MAX_BATCH_BYTES / (ENTRY_HEADER_BYTES + self.load.transaction_bytes[1]));
         check_range("load.batches.length", f64::from(batches.length), 1.0..=max_length as f64)?;
         let max_rate = MAX_RATE.min(MAX_BATCHES_PER_SECOND * f64::from(batches.length));
         check_range("load.batches.transactions_per_second", batches.transactions_per_second, 1.0..=max_rate)?;
