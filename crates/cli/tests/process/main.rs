@@ -7,6 +7,7 @@ mod bench_changes;
 mod catch_up;
 mod ceremony;
 mod changes;
+mod client_epochs;
 mod development;
 mod devnet;
 mod disk_faults;
