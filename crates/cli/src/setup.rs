@@ -59,6 +59,9 @@ pub struct GenesisArguments {
     /// The CometBFT genesis of the ABCI application that every node runs. A chain cannot add one later.
     #[arg(long, value_name = "FILE")]
     application_genesis: Option<PathBuf>,
+    /// Let nodes with `archives` delete all but this many recent blocks, at least those of 200 s [default: keep all].
+    #[arg(long, value_name = "COUNT")]
+    retain_blocks: Option<u64>,
     /// Allow baseline modes, emulated delays and fault injection through the HTTP API.
     #[arg(long)]
     development: bool,
@@ -172,6 +175,7 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
         arguments.application_genesis.as_deref().map(ApplicationGenesisFile::read).transpose()?;
     let settings = ChainSettings {
         application: application.map(|file| file.build_settings()),
+        retain_blocks: arguments.retain_blocks,
         genesis_time_ms: arguments.genesis_time_ms.unwrap_or(now_ms),
         block_interval_ms: arguments.block_interval_ms,
         share_width: arguments.share_width,

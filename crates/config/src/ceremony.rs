@@ -28,6 +28,7 @@ pub struct ChainSettings {
     pub development: bool,
     pub parameters: Parameters,
     pub application: Option<GenesisApplication>,
+    pub retain_blocks: Option<u64>,
 }
 
 /// Validates `roster` and `settings`, verifies the proofs of possession, and deals the shares. A validator's
@@ -46,6 +47,7 @@ pub fn create_genesis(
         development,
         parameters,
         application,
+        retain_blocks,
     } = settings;
     let validator_count = roster.len();
     let validators = roster.iter().zip(0..).map(|(entry, index)| GenesisValidator {
@@ -70,7 +72,7 @@ pub fn create_genesis(
         development,
         parameters,
         application,
-        retain_blocks: None,
+        retain_blocks,
         validators: validators.collect(),
     };
     check_genesis(&genesis)

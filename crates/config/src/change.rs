@@ -19,7 +19,7 @@ use crate::{
 pub struct ChangeRequest {
     /// The complete new roster. Without any file, the present one stays.
     pub roster_paths: Vec<PathBuf>,
-    /// `KEY=VALUE` for a parameter, `share_width` or `min_attestations`.
+    /// `KEY=VALUE` for a parameter, `share_width`, `min_attestations` or `retain_blocks`.
     pub settings: Vec<String>,
     pub new_group_key: bool,
     pub refresh_shares: bool,
@@ -90,6 +90,8 @@ fn apply_setting(change: &mut Change, setting: &str) -> Check {
     match key.strip_prefix("parameters.").unwrap_or(key) {
         "share_width" => change.share_width = parse_count()?,
         "min_attestations" => change.min_attestations = Some(parse_count()?),
+        "retain_blocks" if text == "all" => change.retain_blocks = None,
+        "retain_blocks" => change.retain_blocks = Some(parse_count()? as u64),
         "block_interval_ms" | "genesis_time_ms" => {
             return Err("the schedule of slots cannot change, because proofs of absence depend on it".into());
         }
@@ -98,7 +100,9 @@ fn apply_setting(change: &mut Change, setting: &str) -> Check {
             let fields = parameters.as_object_mut().expect("Parameters is a struct");
             if !fields.contains_key(key) {
                 let keys = Vec::from_iter(fields.keys().map(String::as_str)).join(", ");
-                return Err(format!("unknown key, expected one of share_width, min_attestations, {keys}"));
+                return Err(format!(
+                    "unknown key, expected one of share_width, min_attestations, retain_blocks, {keys}"
+                ));
             }
             fields[key] = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
             change.parameters = serde_json::from_value(parameters).map_err(|error| error.to_string())?;

@@ -8,8 +8,8 @@ use tiercert_crypto::{find_invalid_keys, verify_possession};
 use tiercert_types::{
     Genesis, GenesisCoverage, GenesisValidator, TransportKey, get_threshold,
     rules::{
-        Check, check_location, check_parameters, check_range, check_region_count, check_set_size,
-        check_unique,
+        Check, check_location, check_parameters, check_range, check_region_count, check_retention,
+        check_set_size, check_unique,
     },
 };
 
@@ -65,6 +65,7 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
     check_range("genesis_time_ms", genesis.genesis_time_ms, 0..=MAX_GENESIS_TIME_MS)?;
     check_range("block_interval_ms", genesis.block_interval_ms, 10..=60_000)?;
     check_parameters(&genesis.parameters, genesis.development)?;
+    check_retention(genesis.retain_blocks, genesis.block_interval_ms, genesis.development)?;
     genesis.application.iter().try_for_each(check_application_settings)?;
     check_validators(&genesis.validators)
 }

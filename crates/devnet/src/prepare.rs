@@ -72,6 +72,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
     let application = spec.application.as_ref().map(ApplicationSpec::read_genesis).transpose()?;
     let settings = ChainSettings {
         application: application.as_ref().map(|file| file.build_settings()),
+        retain_blocks: spec.retain_blocks,
         genesis_time_ms: spec.genesis_time_ms,
         block_interval_ms: spec.block_interval_ms,
         share_width: spec.share_width,

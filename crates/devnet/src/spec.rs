@@ -39,6 +39,8 @@ pub struct ClusterSpec {
     pub followers: Vec<FollowerSpec>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub application: Option<ApplicationSpec>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retain_blocks: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +137,7 @@ impl ClusterSpec {
             rosters: Vec::new(),
             followers: Vec::new(),
             application: None,
+            retain_blocks: None,
         }
     }
 

@@ -1,5 +1,7 @@
 //! Signed approvals, and their count.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tiercert_crypto::{
@@ -100,6 +102,21 @@ pub(crate) struct Proposal {
     pub sequence: u64,
     /// In the order of the chain.
     pub approvers: Vec<ValidatorIndex>,
+    /// That of each approver, with which a node verifies the checkpoint of another.
+    signatures: Vec<Proof>,
+}
+
+impl Proposal {
+    /// Whether distinct members of `current` have made all the signatures.
+    pub fn verify_signatures(&self, chain_id: &Hash, current: &EpochInfo) -> bool {
+        let (epoch, change_id, sequence) = (current.epoch, self.change_id, self.sequence);
+        BTreeSet::from_iter(&self.approvers).len() == self.signatures.len()
+            && self.approvers.len() == self.signatures.len()
+            && self.approvers.iter().zip(&self.signatures).all(|(&validator, &signature)| {
+                Approval { epoch, sequence, change_id, validator, signature }
+                    .verify_signature(chain_id, current)
+            })
+    }
 }
 
 /// The latest approval of each validator since the last change started.
@@ -134,18 +151,24 @@ impl Approvals {
         self.get_max_sequence(fault_bound).min(highest + 1)
     }
 
-    pub fn add_approval(&mut self, &Approval { sequence, change_id, validator, .. }: &Approval) {
+    pub fn add_approval(&mut self, approval: &Approval) {
+        let Approval { sequence, change_id, validator, signature, .. } = *approval;
         self.proposals.retain_mut(|proposal| {
-            proposal.approvers.retain(|&approver| approver != validator);
+            if let Some(position) = proposal.approvers.iter().position(|&approver| approver == validator) {
+                proposal.approvers.remove(position);
+                proposal.signatures.remove(position);
+            }
             !proposal.approvers.is_empty()
         });
         let is_approved =
             |proposal: &&mut Proposal| (proposal.sequence, proposal.change_id) == (sequence, change_id);
         if let Some(proposal) = self.proposals.iter_mut().find(is_approved) {
             proposal.approvers.push(validator);
+            proposal.signatures.push(signature);
         } else {
             let position = self.proposals.partition_point(|proposal| proposal.sequence >= sequence);
-            self.proposals.insert(position, Proposal { change_id, sequence, approvers: vec![validator] });
+            let (approvers, signatures) = (vec![validator], vec![signature]);
+            self.proposals.insert(position, Proposal { change_id, sequence, approvers, signatures });
         }
     }
 

@@ -41,6 +41,24 @@ impl Checkpoint {
             exposed_changes: Vec::new(),
         }
     }
+
+    pub fn has_started_change(&self) -> bool {
+        self.started.is_some()
+    }
+
+    /// Whether the members of `current` have signed every approval in another node's checkpoint, and t of them its
+    /// started change. That node may still have omitted approvals, which can only keep this one out of a ceremony.
+    pub fn verify_approvals(&self, chain_id: &Hash, current: &EpochInfo) -> bool {
+        let proposals = &self.approvals.proposals;
+        self.epoch == current.epoch
+            && proposals.len() <= current.members.len()
+            && self.approvals.started_sequence == self.started.as_ref().map_or(0, |started| started.sequence)
+            && self.started.iter().all(|started| started.approvers.len() >= current.get_threshold())
+            && proposals
+                .iter()
+                .chain(&self.started)
+                .all(|proposal| proposal.verify_signatures(chain_id, current))
+    }
 }
 
 type SpoolFactory = dyn Fn() -> io::Result<Box<dyn Spool>> + Send;

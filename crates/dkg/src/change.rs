@@ -11,7 +11,10 @@ use tiercert_crypto::{
 use tiercert_types::{
     Epoch, EpochInfo, FIRST_PROTOCOL_VERSION, Genesis, Hash, Member, Parameters, ValidatorIndex,
     get_fault_bound, get_threshold,
-    rules::{Check, check_parameters, check_range, check_region_count, check_set_size, check_unique},
+    rules::{
+        Check, check_parameters, check_range, check_region_count, check_retention, check_set_size,
+        check_unique,
+    },
 };
 
 use crate::{
@@ -58,6 +61,8 @@ pub struct Change {
     /// How many validators of the new set must attest. See [`Change::get_min_attestations`].
     pub min_attestations: Option<usize>,
     pub parameters: Parameters,
+    /// The number of recent blocks that every validator keeps. If absent, validators keep all blocks.
+    pub retain_blocks: Option<u64>,
     /// By validator index in the next epoch.
     pub roster: Vec<RosterEntry>,
 }
@@ -79,6 +84,7 @@ impl Change {
             refresh_shares: false,
             min_attestations: None,
             parameters: current.parameters.clone(),
+            retain_blocks: current.retain_blocks,
             roster: current.members.iter().map(RosterEntry::from).collect(),
         }
     }
@@ -114,6 +120,9 @@ impl Change {
     /// Checks every field, and verifies every proof and signature. A joiner takes about 2 ms of CPU time.
     pub fn validate(&self, genesis: &Genesis, current: &EpochInfo) -> Result<(), ChangeError> {
         self.check_fields(&genesis.chain_id, genesis.development, current)
+            .and_then(|()| {
+                check_retention(self.retain_blocks, genesis.block_interval_ms, genesis.development)
+            })
             .and_then(|()| self.verify_roster())
             .map_err(ChangeError)
     }
@@ -214,6 +223,7 @@ impl Change {
             share_width: self.share_width,
             group_key: current.group_key,
             parameters: self.parameters.clone(),
+            retain_blocks: self.retain_blocks,
             members: self.roster.iter().zip(self.list_old_indices(current)).map(create_member).collect(),
         }
     }

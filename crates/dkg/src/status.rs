@@ -76,7 +76,7 @@ pub struct Fault {
 
 impl From<&Proposal> for ProposalStatus {
     fn from(proposal: &Proposal) -> Self {
-        let Proposal { change_id, sequence, mut approvers } = proposal.clone();
+        let Proposal { change_id, sequence, mut approvers, .. } = proposal.clone();
         approvers.sort_unstable();
         Self { change_id, sequence, approvers }
     }

@@ -102,7 +102,13 @@ impl ChangeSummary {
     /// `change` must be valid.
     pub fn new(change: &Change, current: &EpochInfo) -> Self {
         let (next, old_indices) = (change.draft_next_epoch(current), change.list_old_indices(current));
-        let get_settings = |info: &EpochInfo| json!({"protocol_version": info.protocol_version, "share_width": info.share_width});
+        let get_settings = |info: &EpochInfo| {
+            json!({
+                "protocol_version": info.protocol_version,
+                "share_width": info.share_width,
+                "retain_blocks": info.retain_blocks,
+            })
+        };
         let get_fields = |Member { name, region, address, transport_key, encryption_key, .. }: &Member| {
             json!({
                 "name": name,

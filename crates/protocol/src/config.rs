@@ -107,6 +107,7 @@ impl Config {
             group_key: Default::default(),
             share_width: 1,
             parameters: Parameters::default(),
+            retain_blocks: None,
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
         Arc::new(Self::new(

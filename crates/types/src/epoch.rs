@@ -60,6 +60,9 @@ pub struct EpochInfo {
     pub share_width: usize,
     pub group_key: PublicKey,
     pub parameters: Parameters,
+    /// The number of recent blocks that every validator keeps. If absent, validators keep all blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retain_blocks: Option<u64>,
     /// By validator index.
     pub members: Vec<Member>,
 }
@@ -124,6 +127,7 @@ impl From<&Genesis> for EpochInfo {
             share_width: genesis.share_width,
             group_key: genesis.group_key,
             parameters: genesis.parameters.clone(),
+            retain_blocks: genesis.retain_blocks,
             members: members.collect(),
         }
     }

@@ -86,6 +86,13 @@ pub fn check_parameters(parameters: &Parameters, is_development: bool) -> Check 
     check_range("parameters.max_delay_ms", parameters.max_delay_ms, 1..=10_000)
 }
 
+/// A validator must keep the blocks of its transaction index. A development chain may name fewer, and keeps those too.
+pub fn check_retention(retain_blocks: Option<u64>, block_interval_ms: u64, is_development: bool) -> Check {
+    const MIN_RETENTION_MS: u64 = 200_000;
+    let min_count = if is_development { 1 } else { MIN_RETENTION_MS.div_ceil(block_interval_ms) };
+    retain_blocks.map_or(Ok(()), |count| check_range("retain_blocks", count, min_count..=u32::MAX.into()))
+}
+
 pub fn check_set_size(validator_count: usize, share_width: usize) -> Check {
     check_range("the number of validators", validator_count, VALIDATOR_COUNTS)?;
     check_range("share_width", share_width, 1..=MAX_SHARE_WIDTH)?;

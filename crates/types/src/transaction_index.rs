@@ -49,8 +49,12 @@ impl TransactionIndex {
 
     /// The lowest height that can hold a transaction which is still retained at `tip_height`.
     pub fn get_first_height(genesis: &Genesis, tip_height: Height) -> Height {
-        let slot_count = (MAX_BLOCK_EXPIRY_MS + Self::RETENTION_MS).div_ceil(genesis.block_interval_ms);
-        tip_height.saturating_sub(slot_count).max(Height(1))
+        tip_height.saturating_sub(Self::get_slot_count(genesis)).max(Height(1))
+    }
+
+    /// A complete index starts at height 1, or with a block that is at least this many slots before its tip.
+    pub fn get_slot_count(genesis: &Genesis) -> u64 {
+        (MAX_BLOCK_EXPIRY_MS + Self::RETENTION_MS).div_ceil(genesis.block_interval_ms)
     }
 
     /// Adds the transactions of the final `block`, and evicts those that are past retention.

@@ -67,6 +67,7 @@ impl Ceremony {
 fn create_settings() -> ChainSettings {
     ChainSettings {
         application: None,
+        retain_blocks: None,
         genesis_time_ms: 1_800_000_000_000,
         block_interval_ms: 500,
         share_width: 2,

@@ -116,3 +116,24 @@ fn a_damaged_spool_stops_its_node_and_selects_no_other_outcome() {
     cluster.ceremony = cluster.replay_from(cluster.ceremony.get_checkpoint().clone());
     assert_next_epoch_certifies(&mut cluster);
 }
+
+#[test]
+fn checkpoint_of_another_node_verifies_only_with_its_signed_approvals() {
+    let mut cluster = Cluster::new(4, 1, 5);
+    cluster.start_change(&cluster.create_change(1..5));
+    let (checkpoint, current) = (cluster.ceremony.get_checkpoint(), cluster.ceremony.get_current_epoch());
+    assert!(
+        checkpoint.has_started_change() && checkpoint.verify_approvals(&cluster.genesis.chain_id, current)
+    );
+    let bytes = borsh::to_vec(checkpoint).unwrap();
+    // Nothing signs `next_height`, which follows the epoch.
+    for index in (0..8).chain(16..bytes.len()) {
+        let mut edited = bytes.clone();
+        edited[index] ^= 1;
+        let edited = borsh::from_slice::<Checkpoint>(&edited);
+        assert!(
+            !edited.is_ok_and(|edited| edited.verify_approvals(&cluster.genesis.chain_id, current)),
+            "{index}"
+        );
+    }
+}

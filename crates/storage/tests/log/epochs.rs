@@ -24,6 +24,7 @@ pub fn build_epoch_start(epoch: u64, last_height: u64) -> Arc<EpochStart> {
         share_width: 6,
         group_key: ByteArray([1; 96]),
         parameters: Default::default(),
+        retain_blocks: None,
         members: vec![Member { share_keys: vec![ByteArray([2; 96]); 6], ..Member::default() }; 1000],
     };
     let handover = HandoverEvidence::for_last_block(&block);
