@@ -299,6 +299,16 @@ tests:
 
   - interval: 15s
     input_series:
+      - {series: 'tiercert_pruning_limited{job="tiercert", instance="a", cause="archives"}', values: 0x59 1x59}
+      - {series: 'tiercert_pruning_limited{job="tiercert", instance="b", cause="application"}', values: 1x119}
+    alert_rule_test: [{alertname: TiercertArchivesUnavailable, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertArchivesUnavailable", alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
       - {series: 'tiercert_disk_sync_seconds_total{job="tiercert", instance="a"}', values: 0+1x59 60+18x59}
       - {series: 'tiercert_disk_syncs_total{job="tiercert", instance="a"}', values: 0+90x59 5400+90x59}
     alert_rule_test: [{alertname: TiercertSlowDisk, eval_time: 14m}]

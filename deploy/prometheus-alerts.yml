@@ -260,6 +260,14 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value }} damaged heights that peers have not repaired"
           description: "Check the disk's health."
 
+      - alert: TiercertArchivesUnavailable
+        expr: tiercert_pruning_limited{cause="archives"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not prune, because its archives are down or lack its old blocks"
+          description: "Its disk fills meanwhile. Repair the archives that its log names."
+
       - alert: TiercertSlowDisk
         expr: rate(tiercert_disk_sync_seconds_total[5m]) / rate(tiercert_disk_syncs_total[5m]) > 0.05
         for: 10m

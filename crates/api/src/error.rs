@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::Serialize;
 use tiercert_application::{CheckError, RequestError};
-use tiercert_types::{NotReadyReason, Refusal, State, batch::BatchError};
+use tiercert_types::{Height, NotReadyReason, Refusal, State, batch::BatchError};
 use utoipa::ToSchema;
 
 /// An application's text is cut to this length, so that an error response stays small.
@@ -30,11 +30,12 @@ pub(crate) enum ErrorCode {
     NoQuorum,
     Syncing,
     Timeout,
+    Pruned,
 }
 
 impl ErrorCode {
     /// Each code with its name and HTTP status, in the order of declaration.
-    pub const TABLE: [(&str, StatusCode); 11] = [
+    pub const TABLE: [(&str, StatusCode); 12] = [
         ("invalid_request", StatusCode::BAD_REQUEST),
         ("expired", StatusCode::BAD_REQUEST),
         ("wrong_chain", StatusCode::BAD_REQUEST),
@@ -46,6 +47,7 @@ impl ErrorCode {
         ("no_quorum", StatusCode::SERVICE_UNAVAILABLE),
         ("syncing", StatusCode::SERVICE_UNAVAILABLE),
         ("timeout", StatusCode::GATEWAY_TIMEOUT),
+        ("pruned", StatusCode::GONE),
     ];
 
     /// Whether the same request may succeed later.
@@ -54,7 +56,9 @@ impl ErrorCode {
     }
 
     pub fn with_message(self, message: impl Into<String>) -> ApiError {
-        ApiError { error: ErrorDetail { code: self, message: message.into(), check: None } }
+        ApiError {
+            error: ErrorDetail { code: self, message: message.into(), check: None, earliest_height: None },
+        }
     }
 }
 
@@ -73,6 +77,9 @@ pub(crate) struct ErrorDetail {
     /// Present if the application has rejected the transaction. It proves nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
     check: Option<Box<CheckRejection>>,
+    /// With `pruned`: the lowest height that the node has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    earliest_height: Option<u64>,
 }
 
 /// The response of CheckTx.
@@ -100,6 +107,14 @@ impl ApiError {
             (check.codespace, check.log) = Default::default();
         }
         self
+    }
+
+    pub fn from_pruning(earliest_height: Height) -> Self {
+        let message =
+            format!("the node has pruned the blocks below height {earliest_height}: use an archive");
+        let mut error = ErrorCode::Pruned.with_message(message);
+        error.error.earliest_height = Some(earliest_height.0);
+        error
     }
 
     pub fn get_code(&self) -> ErrorCode {

@@ -29,10 +29,11 @@ use tokio::{sync::Notify, time::timeout};
 
 use crate::{
     clock::{ChainTime, Clock},
-    error::{ErrorCode, Result},
+    error::{ApiError, ErrorCode, Result},
     json::append_json,
     latencies::Latencies,
     progress::Progress,
+    retention::{CeremonyStore, PruningLimit},
     steady_clock::SteadyInstant,
 };
 
@@ -149,6 +150,8 @@ pub struct Ledger {
     application: OnceLock<Weak<Application>>,
     /// The JSON of `GET /v1/change`.
     change_status: Mutex<Option<Bytes>>,
+    ceremony_store: OnceLock<Arc<dyn CeremonyStore>>,
+    pruning_limit: Mutex<Option<PruningLimit>>,
 }
 
 impl Ledger {
@@ -176,6 +179,8 @@ impl Ledger {
             transaction_index,
             application: OnceLock::new(),
             change_status: Mutex::default(),
+            ceremony_store: OnceLock::new(),
+            pruning_limit: Mutex::default(),
             chain: Mutex::new(Chain {
                 heights: [tip_height, tip_height, saved_height],
                 next_slot_time_ms,
@@ -192,6 +197,28 @@ impl Ledger {
                 validator_index: validator_index.into(),
             }),
         })
+    }
+
+    /// Only the first call has an effect.
+    pub fn attach_ceremony_store(&self, store: Arc<dyn CeremonyStore>) {
+        self.ceremony_store.get_or_init(|| store);
+    }
+
+    pub(crate) fn get_ceremony_store(&self) -> Option<&dyn CeremonyStore> {
+        self.ceremony_store.get().map(|store| &**store)
+    }
+
+    pub fn set_pruning_limit(&self, limit: Option<PruningLimit>) {
+        *self.pruning_limit.lock() = limit;
+    }
+
+    pub(crate) fn get_pruning_limit(&self) -> Option<PruningLimit> {
+        *self.pruning_limit.lock()
+    }
+
+    pub(crate) fn ensure_retained(&self, height: Height) -> Result<()> {
+        let earliest_height = self.reader.get_earliest_height();
+        if height < earliest_height { Err(ApiError::from_pruning(earliest_height)) } else { Ok(()) }
     }
 
     pub fn set_change_status(&self, status: &CeremonyStatus) {
@@ -330,6 +357,9 @@ impl Ledger {
     /// Both describe the same instant.
     pub(crate) fn get_progress_and_status(&self) -> (Progress, Status) {
         let application = self.get_application().map(|application| application.get_summary());
+        let (earliest_height, is_archive) = (self.reader.get_earliest_height().0, self.reader.is_archive());
+        let damaged_ranges = if is_archive { self.reader.get_damaged_ranges() } else { Vec::new() };
+        let intact_height = damaged_ranges.first().map_or(u64::MAX, |heights| heights.start().0 - 1);
         let chain = self.chain.lock();
         let (progress, health) = (chain.get_progress(), &chain.health);
         let [preliminary_height, full_height, saved_height] = progress.heights.map(|height| height.0);
@@ -353,6 +383,9 @@ impl Ledger {
             preliminary_height,
             full_height,
             saved_height,
+            earliest_height,
+            archive: is_archive,
+            archived_height: if is_archive { saved_height.min(intact_height) } else { 0 },
             chain_id: Some(self.genesis.chain_id),
             not_ready_reason: progress.not_ready_reason,
             down_validators,
@@ -512,6 +545,9 @@ impl Ledger {
 
 /// Converts the result of a storage read at a published `height`. A failure is never `not_found`.
 pub(crate) fn require_stored<T>(height: Height, result: tiercert_storage::Result<Option<T>>) -> Result<T> {
+    if let Err(tiercert_storage::Error::Pruned { earliest_height, .. }) = result {
+        return Err(ApiError::from_pruning(earliest_height));
+    }
     let value = result.inspect_err(|error| tracing::debug!(%height, %error, "a storage read failed"));
     value.ok().flatten().ok_or_else(|| {
         ErrorCode::Syncing

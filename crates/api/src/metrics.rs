@@ -18,7 +18,7 @@ use tiercert_types::{
     development::{FollowerStatistics, PeerPath, Statistics, TransportStatistics},
 };
 
-use crate::{error::ErrorCode, state::ApiState};
+use crate::{error::ErrorCode, retention::PruningLimit, state::ApiState};
 
 type Label = [(&'static str, String); 1];
 type FloatGauges = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
@@ -135,8 +135,13 @@ fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
             ("epoch", "The latest epoch that the node has entered", status.epoch),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
+            ("earliest_height", "The lowest height that is not pruned", status.earliest_height),
         ],
     );
+    let limit = api.ledger.get_pruning_limit();
+    let limits = PruningLimit::ALL.map(|cause| (get_variant_name(cause), (limit == Some(cause)).into()));
+    let help = "1 for what keeps the node from pruning down to retain_blocks";
+    registry.register("pruning_limited", help, build_gauges("cause", limits));
 }
 
 fn register_application(registry: &mut Registry, status: &ApplicationStatus) {

@@ -38,7 +38,8 @@ impl Search {
             let earliest_time_ms = expires_at_ms.saturating_sub(MAX_BLOCK_EXPIRY_MS);
             let first_height = find_first_height(&ledger, earliest_time_ms, last_height)?;
             let slot_count = MAX_BLOCK_EXPIRY_MS / ledger.genesis.block_interval_ms + 1;
-            let mut result = Ok(None);
+            // The block before `first_height` shows that no earlier one can hold the transaction.
+            let mut result = ledger.ensure_retained((first_height - 1).max(Height(1))).map(|()| None);
             for height in first_height.iter_through(last_height).take(slot_count as usize) {
                 if weak_request.strong_count() == 0 {
                     return Err(ErrorCode::Timeout.with_message("the search was cancelled"));
@@ -64,7 +65,7 @@ impl Search {
 
 /// Returns the first height whose slot is at or after `time_ms`, or the height after `last_height`.
 fn find_first_height(ledger: &Ledger, time_ms: u64, last_height: Height) -> Result<Height> {
-    let (mut low, mut high) = (Height(1), last_height + 1);
+    let (mut low, mut high) = (ledger.reader.get_earliest_height(), last_height + 1);
     while low < high {
         let middle = low + high.distance_from(low) / 2;
         if ledger.genesis.get_slot_time_ms(ledger.load_header(middle)?.slot) < time_ms {

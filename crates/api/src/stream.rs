@@ -62,6 +62,7 @@ impl Subscriber {
         let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
         let next_height = first_height.unwrap_or(latest_height).max(Height(1));
+        api.ledger.ensure_retained(next_height)?;
         if first_height.is_none() || next_height > latest_height {
             progress.ensure_ready()?;
         }

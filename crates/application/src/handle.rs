@@ -207,6 +207,11 @@ impl Application {
         Ok(response.chunk)
     }
 
+    /// Deletes the files of the results log that end below `app_height`. It blocks.
+    pub fn delete_results_below(&self, app_height: u64) -> io::Result<()> {
+        self.shared.results_log.delete_segments_below(app_height)
+    }
+
     /// Reads the results of `app_height` from the disk, in any state of the application. It blocks.
     pub fn read_results(&self, app_height: u64) -> Result<CertifiedResults, ResultsError> {
         if app_height > self.shared.get_progress().certified_app_height {

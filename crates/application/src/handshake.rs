@@ -70,16 +70,19 @@ fn parse_max_pending_checks(data: &str) -> usize {
     })
 }
 
-async fn request_info(shared: &Shared, query: &mut Connection) -> Result<ResponseInfo, Failure> {
-    let request = Request::Info(RequestInfo {
+pub(crate) fn build_info_request() -> Request {
+    Request::Info(RequestInfo {
         version: env!("CARGO_PKG_VERSION").into(),
         block_version: BLOCK_VERSION,
         p2p_version: P2P_VERSION,
         abci_version: ABCI_VERSION.into(),
-    });
+    })
+}
+
+async fn request_info(shared: &Shared, query: &mut Connection) -> Result<ResponseInfo, Failure> {
     // An application may listen before it has loaded its state, and a restart would only repeat the load.
     let (mut response, response_timeout) =
-        (pin!(query.send_request(request)), shared.options.response_timeout);
+        (pin!(query.send_request(build_info_request())), shared.options.response_timeout);
     let response = match timeout(response_timeout, &mut response).await {
         Ok(response) => response,
         Err(_) => {

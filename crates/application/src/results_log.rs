@@ -100,6 +100,18 @@ impl ResultsLog {
         borsh::from_slice(&bytes).map(Some)
     }
 
+    pub fn delete_segments_below(&self, app_height: u64) -> io::Result<()> {
+        // The names have equal lengths, so they sort by height.
+        let first_retained_path = self.get_segment_path(app_height);
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            if path.extension() == first_retained_path.extension() && path < first_retained_path {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
     fn get_segment_path(&self, app_height: u64) -> PathBuf {
         let first_height = app_height - app_height % SEGMENT_HEIGHT_COUNT;
         self.directory.join(format!("{first_height:020}.{SEGMENT_EXTENSION}"))

@@ -18,9 +18,9 @@ use crate::{
     status::Phase,
 };
 
-const LOCK_FILE: &str = "application.lock";
+pub(crate) const LOCK_FILE: &str = "application.lock";
 /// A refused local connection costs microseconds.
-const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// An application that listens within this time after its start causes no warning.
 const STARTUP_GRACE: Duration = Duration::from_secs(1);
 /// The delay before a restart doubles between these, until the application has run for the greater one.
@@ -43,11 +43,23 @@ pub(crate) struct Queues {
     pub snapshots: mpsc::Sender<Call>,
 }
 
-struct Connections {
+pub(crate) struct Connections {
     consensus: Connection,
     mempool: Connection,
-    query: Connection,
-    snapshot: Connection,
+    pub query: Connection,
+    pub snapshot: Connection,
+}
+
+impl Connections {
+    /// Opens them in the order of CometBFT, on which a server may rely.
+    pub async fn open<E>(mut open_connection: impl AsyncFnMut() -> Result<Connection, E>) -> Result<Self, E> {
+        Ok(Self {
+            query: open_connection().await?,
+            snapshot: open_connection().await?,
+            mempool: open_connection().await?,
+            consensus: open_connection().await?,
+        })
+    }
 }
 
 pub(crate) struct Supervisor {
@@ -122,7 +134,7 @@ impl Supervisor {
         mut check_process: impl FnMut() -> Result<(), E>,
     ) -> Result<Connections, E> {
         let (address, start_time) = (&self.shared.options.address, Instant::now());
-        let mut open_connection = async || loop {
+        let open_connection = async || loop {
             let error = match Connection::open(address).await {
                 Ok(connection) => return Ok(connection),
                 Err(error) => error,
@@ -134,13 +146,7 @@ impl Supervisor {
             }
             sleep(CONNECT_INTERVAL).await;
         };
-        // In the order of CometBFT, on which a server may rely.
-        Ok(Connections {
-            query: open_connection().await?,
-            snapshot: open_connection().await?,
-            mempool: open_connection().await?,
-            consensus: open_connection().await?,
-        })
+        Connections::open(open_connection).await
     }
 
     async fn serve_connections(&self, connections: &mut Connections) -> Result<Infallible, Failure> {

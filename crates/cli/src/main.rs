@@ -16,6 +16,7 @@ mod report;
 mod session;
 mod setup;
 mod stdio;
+mod sync_state;
 mod vote_log;
 
 use std::process::ExitCode;
@@ -51,6 +52,8 @@ enum Command {
     Init(setup::InitArguments),
     /// Change a validator's address in this validator's genesis.
     SetAddress(setup::SetAddressArguments),
+    /// Give a stopped node the recent blocks and a snapshot of the application, without the history before them.
+    SyncState(sync_state::SyncStateArguments),
     /// After a restore or a rollback of a stopped validator's disk, mark its vote log as old.
     MarkRestored(vote_log::MarkRestoredArguments),
     /// State that a copied vote log holds every vote of its validator. On a backup, that can fork the chain.
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::SetAddress(arguments) => setup::run_set_address(arguments),
+        Command::SyncState(arguments) => sync_state::run_sync_state(arguments),
         Command::MarkRestored(arguments) => vote_log::run_mark_restored(arguments),
         Command::MarkCurrent(arguments) => vote_log::run_mark_current(arguments),
         Command::Bench(command) => bench::run_bench(command),

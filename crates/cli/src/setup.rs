@@ -93,6 +93,9 @@ pub struct InitArguments {
     /// The address that the HTTP API binds [default: 127.0.0.1:8600].
     #[arg(long, value_name = "IP:PORT")]
     api_address: Option<SocketAddr>,
+    /// Mark the data directory to keep every block, so that other nodes may prune.
+    #[arg(long)]
+    archive: bool,
     #[command(flatten)]
     application: ApplicationArguments,
     /// Print the result as JSON.
@@ -234,6 +237,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         data_dir,
         listen_address,
         api_address,
+        archive,
         application,
         json,
     } = arguments;
@@ -248,12 +252,15 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
             api_address,
             application,
         };
-        return initialize_follower(&options, json);
+        return initialize_follower(&options, archive, json);
     };
     let config_path = dir.join(CONFIG_FILE);
     let options =
         InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address, application };
     let result = tiercert_config::initialize_validator(&options)?;
+    if archive {
+        tiercert_config::mark_archive(&config_path)?;
+    }
     if !result.is_first_log_written {
         tracing::warn!(
             "the share was initialized before, so no first vote log was written: unless {} is its data \
@@ -279,11 +286,14 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     ))
 }
 
-fn initialize_follower(options: &FollowerOptions, json: bool) -> anyhow::Result<()> {
+fn initialize_follower(options: &FollowerOptions, is_archive: bool, json: bool) -> anyhow::Result<()> {
     tiercert_client::Endpoints::new(&options.upstreams, tiercert_client::Options::default())
         .map_err(crate::exit::BadInput::wrap)?;
     let chain_id = tiercert_config::initialize_follower(options)?.chain_id;
     let config_path = options.directory.join(CONFIG_FILE);
+    if is_archive {
+        tiercert_config::mark_archive(&config_path)?;
+    }
     if json {
         return print_json(&json!({ "chain_id": chain_id, "config": config_path.to_string_lossy() }));
     }

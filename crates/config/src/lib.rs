@@ -43,4 +43,4 @@ pub use setup::{
 };
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;
-pub use vote_log::{mark_log_current, mark_log_restored};
+pub use vote_log::{check_directory_owner, mark_archive, mark_log_current, mark_log_restored};

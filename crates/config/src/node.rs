@@ -56,6 +56,9 @@ pub struct NodeConfig {
     /// The API URLs from which a follower copies the chain.
     #[serde(default, skip_serializing_if = "is_default")]
     pub upstreams: Vec<String>,
+    /// The API URLs of nodes that keep every block. With them, this node prunes down to the chain's `retain_blocks`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub archives: Vec<String>,
     /// A node with `vote_key` also has `transport_key` and `listen_address`. One with `index` also has `share_key`.
     pub vote_key: Option<PathBuf>,
     pub transport_key: Option<PathBuf>,
@@ -160,6 +163,7 @@ impl NodeConfig {
             genesis: GENESIS_FILE.into(),
             chain_id,
             upstreams,
+            archives: Vec::new(),
             vote_key: None,
             transport_key: None,
             share_key: None,

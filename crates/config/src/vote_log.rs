@@ -72,21 +72,14 @@ pub fn mark_log_current(
 /// Returns `None` if the data directory does not exist or holds no segment.
 fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
     let path = &config.data_dir;
-    let owner = match path.metadata() {
-        Ok(metadata) => metadata.uid(),
-        Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-        Err(cause) => return Err(Error::Read { path: path.clone(), cause }),
-    };
+    if !path.try_exists().map_err(|cause| Error::Read { path: path.clone(), cause })? {
+        return Ok(None);
+    }
     let mut entries = path.read_dir().map_err(|cause| Error::Read { path: path.clone(), cause })?;
     if !entries.any(|entry| entry.is_ok_and(|entry| entry.path().extension() == Some("log".as_ref()))) {
         return Ok(None);
     }
-    if owner != 0 && rustix::process::geteuid().is_root() {
-        let cause = format!(
-            "run this command as the directory's owner, user {owner}, who could not write a log of root"
-        );
-        return Err(Error::reject_file(path, cause));
-    }
+    check_directory_owner(path)?;
     let log_owner = match config.index {
         Some(index) => ValidatorIndex(index).into(),
         None => {
@@ -97,4 +90,25 @@ fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
     };
     let (writer, _, state) = tiercert_storage::open(path, config.chain_id, log_owner)?;
     Ok(Some((writer, state)))
+}
+
+/// Refuses root in another user's directory. A directory that is missing or unreadable passes.
+pub fn check_directory_owner(path: &Path) -> Result<()> {
+    let owner = path.metadata().map_or(0, |metadata| metadata.uid());
+    if owner != 0 && rustix::process::geteuid().is_root() {
+        let cause = format!(
+            "run this command as the directory's owner, user {owner}, who could not write a log of root"
+        );
+        return Err(Error::reject_file(path, cause));
+    }
+    Ok(())
+}
+
+/// Durably forbids the data directory of the node at `config_path` to prune.
+pub fn mark_archive(config_path: &Path) -> Result<()> {
+    let config = NodeConfig::read(config_path)?;
+    let genesis = read_genesis(&config.genesis)?;
+    let owner = NodeKeys::read(&config)?
+        .map_or(Owner::Follower, |keys| Owner::from_vote_key(&genesis, &keys.vote_key));
+    Ok(tiercert_storage::mark_archive(&config.data_dir, config.chain_id, owner)?)
 }

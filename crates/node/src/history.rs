@@ -21,7 +21,10 @@ pub fn rebuild_transaction_index(
 ) -> Result<(TransactionIndex, Vec<Height>)> {
     let (mut index, tip_height) = (TransactionIndex::default(), reader.get_tip_height());
     let mut unindexed_heights = Vec::new();
-    for height in TransactionIndex::get_first_height(genesis, tip_height).iter_through(tip_height) {
+    // After missed slots the horizon holds fewer blocks, and only earlier ones are pruned.
+    let first_height =
+        TransactionIndex::get_first_height(genesis, tip_height).max(reader.get_earliest_height());
+    for height in first_height.iter_through(tip_height) {
         match reader.read_final(height) {
             Ok(Some(stored)) => {
                 index.insert_block(&stored.block, genesis.get_slot_time_ms(stored.block.header.slot))

@@ -6,6 +6,7 @@
 //! | `log` | appends and syncs |
 //! | `history` | reads stored blocks for peers |
 //! | `scrub` | looks for damage |
+//! | `pruning` | decides which blocks the scrub deletes, if the configuration lists `archives` |
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
 //! | `ceremony` | evaluates changes of the validator set, and takes part in them |
@@ -35,8 +36,12 @@ mod notifier;
 mod orphans;
 mod peer_service;
 mod peers;
+mod pruning;
+mod record_stream;
 mod roles;
 mod scrub;
+mod state_sync;
+mod store;
 mod threads;
 mod ticker;
 mod upstreams;
@@ -46,16 +51,17 @@ mod worker;
 use std::{net::TcpListener, path::Path};
 
 use anyhow::{Context, Result};
-use tiercert_config::{NodeConfig, NodeSetup, load_node};
-use tiercert_storage::Owner;
-use tiercert_types::{Epoch, Genesis, PublicKey};
+use tiercert_config::{NodeSetup, load_node};
+use tiercert_types::Epoch;
 
+pub use crate::state_sync::{SyncSummary, sync_state};
 use crate::{
     epochs::StoredEpochs,
     follower::run_follower,
-    node::{Node, Store},
+    node::Node,
     peer_service::{PeerService, start_network},
     roles::run_roles,
+    store::open_store,
     upstreams::Upstreams,
     watchdog::Watchdog,
 };
@@ -107,30 +113,4 @@ pub fn run(config_path: &Path) -> Result<()> {
     };
     drop(channels);
     node.stop(result, watchdog)
-}
-
-/// A node without `vote_key` has no vote log.
-fn open_store(config: &NodeConfig, genesis: &Genesis, vote_key: Option<PublicKey>) -> Result<Store> {
-    let owner = vote_key.map_or(Owner::Follower, |vote_key| Owner::from_vote_key(genesis, &vote_key));
-    let (mut writer, reader, mut durable_state) =
-        tiercert_storage::open(&config.data_dir, genesis.chain_id, owner)?;
-    if vote_key.is_some() {
-        let is_outdated = writer.attach_floor_file(config.get_floor_path())?;
-        durable_state.is_copy |= is_outdated || (!durable_state.is_lost && writer.is_restored());
-        // A joiner's log starts as lost.
-        let may_have_voted = config.index.is_some() || durable_state.epoch > Epoch::ZERO;
-        if is_outdated {
-            tracing::warn!(
-                "{} shows that this validator has since used a later vote log: it votes once t running peers have answered",
-                config.get_floor_path().display()
-            );
-        } else if durable_state.is_lost && may_have_voted {
-            tracing::warn!(
-                "the vote log is missing or damaged: this validator votes once t running peers have answered"
-            );
-        } else if durable_state.is_copy {
-            tracing::warn!("the vote log is a copy: this validator votes once t running peers have answered");
-        }
-    }
-    Ok(Store { writer, reader, durable_state })
 }

@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tiercert_api::{ApplicationHost, Command, Ledger};
 use tiercert_config::{CeremonyKeys, NodeConfig};
-use tiercert_storage::{Reader, Writer};
-use tiercert_types::{DurableState, Genesis, Health, Height, PublicKey, TransactionIndex, ValidatorIndex};
+use tiercert_storage::Reader;
+use tiercert_types::{Genesis, Health, Height, PublicKey, TransactionIndex, ValidatorIndex};
 use tokio::{
     runtime::{Builder, Handle},
     signal::unix::Signal,
@@ -29,20 +29,15 @@ use crate::{
     log_writer::LogWriter,
     nonce_requests::NonceRequests,
     notifier::Notifier,
+    pruning::{archives::connect_archives, start_pruning, warn_if_past_retention},
     scrub::{DamageMonitor, start_scrub},
+    store::Store,
     threads::spawn_thread,
     watchdog::Watchdog,
 };
 
 const COMMAND_QUEUE_LENGTH: usize = 1024;
 const COMPLETION_QUEUE_LENGTH: usize = 16;
-
-/// An open data directory.
-pub struct Store {
-    pub writer: Writer,
-    pub reader: Reader,
-    pub durable_state: DurableState,
-}
 
 /// What the other threads send to the event loop.
 pub struct Channels {
@@ -89,6 +84,7 @@ impl Node {
         stop_signals: [Signal; 2],
     ) -> Result<(Self, Channels)> {
         let Store { writer, reader, durable_state } = store;
+        let archives = connect_archives(&config, &reader)?;
         let (transaction_index, unindexed_heights) = rebuild_transaction_index(&genesis, &reader)?;
         let transaction_index = Arc::new(RwLock::new(transaction_index));
         let (index, saved) = (config.index.map(ValidatorIndex), durable_state.saved.clone());
@@ -102,14 +98,17 @@ impl Node {
         let log = LogWriter::start(writer, durable_state, notifier.clone().into())?;
         let files =
             Arc::new(CeremonyFiles { config: config.clone(), vote_key, secrets: RwLock::new(secrets) });
+        ledger.attach_ceremony_store(files.clone());
         let resources =
             Resources { genesis: genesis.clone(), reader: reader.clone(), ledger: ledger.clone(), files };
-        let ceremony = CeremonyThread::start(resources, notifier.clone().into())?;
+        let ceremony = CeremonyThread::start(resources.clone(), notifier.clone().into())?;
 
         let api_address = api_listener.local_addr().context("cannot read the address of the API")?;
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let application =
             start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
+        warn_if_past_retention(&resources, log.get_state().tip.as_ref());
+        archives.map_or(Ok(()), |archives| start_pruning(resources, archives, application.as_ref()))?;
         let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
         let api = tiercert_api::serve(
             api_listener,

@@ -8,6 +8,7 @@ pub mod batch;
 mod bitmap;
 mod block;
 mod byte_array;
+mod ceremony_block;
 mod certificate;
 mod chain_id;
 mod commitments;
@@ -28,6 +29,7 @@ mod record;
 pub mod replication;
 mod result;
 pub mod rules;
+mod snapshot;
 mod status;
 mod transaction;
 mod transaction_index;
@@ -35,6 +37,7 @@ mod transaction_index;
 pub use bitmap::{Bitmap, BitmapIndex};
 pub use block::{Block, BlockError, Header, PartialBody};
 pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
+pub use ceremony_block::CeremonyBlock;
 pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,
@@ -66,6 +69,7 @@ pub use result::{
     ApplicationEvent, EventAttribute, ExecutionProof, MAX_APP_HASH_BYTES, ResultProof, ResultProofError,
     SKIPPED_CODE, SUCCESS_CODE, TransactionResult, UnverifiedResult, build_results_tree,
 };
+pub use snapshot::SnapshotInfo;
 pub use status::{
     ApplicationState, ApplicationStatus, Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState,
 };

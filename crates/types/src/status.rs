@@ -151,6 +151,15 @@ pub struct Status {
     pub preliminary_height: u64,
     pub full_height: u64,
     pub saved_height: u64,
+    /// The node has pruned the blocks below it. Releases that never prune omit it, which reads as 0.
+    #[serde(default)]
+    pub earliest_height: u64,
+    /// Whether its data directory is marked to keep every block.
+    #[serde(default)]
+    pub archive: bool,
+    /// On an archive: every block up to it is saved, synced and not known to be damaged. Otherwise 0.
+    #[serde(default)]
+    pub archived_height: u64,
     pub chain_id: Option<Hash>,
     /// Null if `state` is `ready`, and while the validator shuts down.
     pub not_ready_reason: Option<NotReadyReason>,

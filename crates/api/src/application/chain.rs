@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     command::Command,
-    error::{ErrorCode, Result},
+    error::{ApiError, ErrorCode, Result},
     ledger::{Ledger, require_stored},
 };
 
@@ -44,6 +44,11 @@ impl ApplicationChain {
     pub fn new(ledger: Arc<Ledger>, initial_height: u64, commands: mpsc::WeakSender<Command>) -> Self {
         let epoch_info = Mutex::new(ledger.get_epoch_info());
         Self { ledger, initial_height, commands, metadata: Mutex::default(), epoch_info }
+    }
+
+    /// Returns those of the first block that is not pruned. It must be published.
+    pub fn load_earliest_counters(&self) -> Result<ApplicationCounters> {
+        Ok(self.load_metadata(self.ledger.reader.get_earliest_height())?.counters)
     }
 
     pub fn get_initial_height(&self) -> u64 {
@@ -112,9 +117,16 @@ impl ApplicationChain {
             .fold(Height(app_height.saturating_sub(self.initial_height) + 1), Height::max)
     }
 
-    fn find_executed_height(&self, app_height: u64) -> Result<Height> {
+    pub fn find_executed_height(&self, app_height: u64) -> Result<Height> {
         let is_reached = |counters: &ApplicationCounters| counters.app_height >= app_height;
-        Ok(self.find_first_block(self.compute_min_height(app_height), is_reached)?.height)
+        let (min_height, earliest_height) =
+            (self.compute_min_height(app_height), self.ledger.reader.get_earliest_height());
+        let height = self.find_first_block(min_height.max(earliest_height), is_reached)?.height;
+        // A pruned block may be the first with `app_height`.
+        match min_height < earliest_height && height == earliest_height {
+            true => Err(ApiError::from_pruning(earliest_height)),
+            false => Ok(height),
+        }
     }
 
     pub fn find_certifying_block(&self, app_height: u64) -> Result<Arc<BlockMetadata>> {
@@ -144,20 +156,20 @@ impl ApplicationChain {
     }
 }
 
+fn convert_read_error(error: ApiError) -> ReadError {
+    match error.get_code() {
+        ErrorCode::Pruned => ReadError::Pruned,
+        _ => ReadError::Unavailable(error.to_string()),
+    }
+}
+
 impl Node for ApplicationChain {
     fn read_block(&self, app_height: u64) -> std::result::Result<ApplicationBlock, ReadError> {
-        self.load_application_block(app_height).map_err(|error| {
-            match self.compute_min_height(app_height) < self.ledger.reader.get_earliest_height() {
-                true => ReadError::Pruned,
-                false => ReadError::Unavailable(error.to_string()),
-            }
-        })
+        self.load_application_block(app_height).map_err(convert_read_error)
     }
 
     fn read_certified_execution(&self, app_height: u64) -> std::result::Result<Execution, ReadError> {
-        let block = self
-            .find_certifying_block(app_height)
-            .map_err(|error| ReadError::Unavailable(error.to_string()))?;
+        let block = self.find_certifying_block(app_height).map_err(convert_read_error)?;
         let execution = block.executions.iter().find(|execution| execution.app_height == app_height);
         execution
             .cloned()

@@ -4,11 +4,11 @@ mod chain;
 mod checks;
 mod results;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use parking_lot::Mutex;
 use tiercert_application::{Application, Options, Progress};
-use tiercert_types::{ApplicationCounters, ApplicationState};
+use tiercert_types::{ApplicationCounters, ApplicationState, Height};
 use tokio::sync::mpsc;
 
 use self::chain::ApplicationChain;
@@ -23,6 +23,7 @@ use crate::{
 pub struct ApplicationHost {
     pub(crate) application: Arc<Application>,
     pub(crate) results: Results,
+    chain: Arc<ApplicationChain>,
     pub(crate) serves_queries: bool,
     /// Keeps the checks of one request together, whichever HTTP thread it is on.
     check_order: Mutex<()>,
@@ -44,7 +45,8 @@ impl ApplicationHost {
         ));
         let application = Arc::new(Application::start(options, chain.clone(), Progress::from(counters))?);
         let host = Arc::new(Self {
-            results: Results::new(application.clone(), chain),
+            results: Results::new(application.clone(), chain.clone()),
+            chain,
             application,
             serves_queries,
             check_order: Mutex::default(),
@@ -55,6 +57,28 @@ impl ApplicationHost {
 
     pub fn get_application(&self) -> &Application {
         &self.application
+    }
+
+    /// Returns the first block that the application's `retain_height` and its two newest snapshots need. It blocks.
+    pub async fn find_first_needed_height(&self) -> io::Result<Height> {
+        let snapshots = self.application.list_snapshots().await.map_err(io::Error::other)?;
+        let snapshot_heights = BTreeSet::from_iter(snapshots.iter().map(|snapshot| snapshot.height));
+        let second_newest = snapshot_heights.into_iter().nth_back(1).unwrap_or(0);
+        let app_height = second_newest.min(self.application.get_status().retain_height);
+        match self.chain.find_executed_height(app_height) {
+            _ if app_height < self.chain.get_initial_height() => Ok(Height(1)),
+            // Only its parent shows that a block is the first with its `app_height`.
+            Ok(height) => Ok(height - 1),
+            Err(error) if error.get_code() == ErrorCode::Pruned => Ok(Height(1)),
+            Err(error) => Err(io::Error::other(error.to_string())),
+        }
+    }
+
+    /// Deletes the files that hold only results of pruned blocks. It blocks.
+    pub fn prune_results(&self) -> io::Result<()> {
+        let counters =
+            self.chain.load_earliest_counters().map_err(|error| io::Error::other(error.to_string()))?;
+        self.application.delete_results_below(counters.app_height)
     }
 
     pub(crate) fn ensure_ready(&self) -> Result<()> {

@@ -148,11 +148,11 @@ impl Results {
         self.ensure_certified(app_height, progress)?;
         let (application, chain) = (self.application.clone(), self.chain.clone());
         let job = move || {
+            let certification =
+                Certification { app_height, metadata: chain.find_certifying_block(app_height)? };
             let certified = application.read_results(app_height).map_err(|error| {
                 ErrorCode::Syncing.with_message(format!("app_height {app_height} is unavailable: {error}"))
             })?;
-            let certification =
-                Certification { app_height, metadata: chain.find_certifying_block(app_height)? };
             let indices = certified.results.iter().map(|result| result.id).zip(0..).collect();
             Ok(Arc::new(BlockResults { certified, certification, indices }))
         };

@@ -7,6 +7,7 @@ mod change;
 mod development;
 mod operations;
 mod replication;
+mod state_sync;
 mod support;
 mod transactions;
 
@@ -58,6 +59,8 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::get_epoch))
         .routes(routes!(replication::stream_chain))
         .routes(routes!(replication::relay_nonce))
+        .routes(routes!(state_sync::get_checkpoint))
+        .routes(routes!(state_sync::get_ceremony_block))
         .routes(routes!(change::relay_chunks))
         .routes(routes!(change::get_change))
         .routes(routes!(operations::get_status))
@@ -72,7 +75,9 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
             .routes(routes!(application::get_block_results))
             .routes(routes!(application::get_execution))
             .routes(routes!(application::get_latest_execution))
-            .routes(routes!(application::query_application));
+            .routes(routes!(application::query_application))
+            .routes(routes!(state_sync::list_snapshots))
+            .routes(routes!(state_sync::get_snapshot_chunk));
     }
     if api.ledger.genesis.development {
         let routes = OpenApiRouter::new()

@@ -144,7 +144,7 @@ async fn status_and_genesis_describe_the_validator() {
         "preliminary_height": 3, "full_height": 2, "saved_height": 2,
         "chain_id": validator.chain.genesis.chain_id, "not_ready_reason": null, "down_validators": [],
         "quorum_margin": 1, "clock_error_ms": 0, "vote_log": "unconfirmed", "drain": null, "role": "validator",
-        "epoch": 0});
+        "epoch": 0, "earliest_height": 1, "archive": false, "archived_height": 0});
     assert_eq!(validator.get("/v1/status").await.parse::<Value>(200), expected);
     assert_eq!(validator.get("/v1/genesis").await.parse::<Genesis>(200), *validator.chain.genesis);
     let compact_genesis = validator.get("/v1/genesis/compact").await.parse::<Genesis>(200);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde_json::{Value, json};
 use tiercert_dkg::{Ceremony, Checkpoint};
-use tiercert_types::{Epoch, Height};
+use tiercert_types::{CeremonyBlock, Epoch, Height};
 
 use crate::{
     client::build_request,
@@ -20,9 +20,26 @@ fn validate_instance(document: &Value, schema: &Value, instance: &Value) -> Vec<
     validator.iter_errors(instance).map(|error| error.to_string()).collect()
 }
 
+struct OneCheckpoint;
+
+impl tiercert_api::CeremonyStore for OneCheckpoint {
+    fn load_checkpoint(&self, _: Epoch) -> Option<Vec<u8>> {
+        Some(vec![1])
+    }
+
+    fn load_block(&self, _: Height) -> Option<CeremonyBlock> {
+        Some(CeremonyBlock {
+            header: Default::default(),
+            metadata: "metadata".into(),
+            system_data: "data".into(),
+        })
+    }
+}
+
 #[tokio::test]
 async fn every_documented_response_matches_a_real_one() {
     let mut validator = Validator::start();
+    validator.ledger.attach_ceremony_store(Arc::new(OneCheckpoint));
     let transactions = build_transactions(3, 8);
     let id = validator.save_block(None, &transactions).block.transaction_ids[1].to_string();
     validator.enter_next_epoch();
@@ -74,6 +91,12 @@ async fn every_documented_response_matches_a_real_one() {
                     statuses.insert("200".to_owned());
                     continue;
                 }
+                if operation["responses"]["200"]["content"]["application/octet-stream"].is_object()
+                    && !path.ends_with("/stream")
+                {
+                    statuses.insert(validator.send(request).await.status.to_string());
+                    continue;
+                }
                 if operation["responses"]["200"]["content"]["application/octet-stream"].is_object() {
                     let query =
                         format!("from_height=1{}", query.replace("?from_height=1", "").replace('?', "&"));
@@ -108,7 +131,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 24);
+    assert_eq!(operation_count, 26);
 }
 
 #[tokio::test]

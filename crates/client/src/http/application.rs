@@ -127,7 +127,7 @@ impl Client {
         Ok(response)
     }
 
-    async fn fetch_application_json<T: DeserializeOwned>(
+    pub(super) async fn fetch_application_json<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
     ) -> Result<T, Failure> {
@@ -140,7 +140,7 @@ impl Client {
         .await
     }
 
-    async fn check_execution(
+    pub(super) async fn check_execution(
         &self,
         index: usize,
         proof: &ExecutionProof,

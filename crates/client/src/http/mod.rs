@@ -20,6 +20,7 @@ mod outcome;
 mod race;
 mod redaction;
 mod replication;
+mod state_sync;
 mod submit;
 mod timing;
 mod transport;

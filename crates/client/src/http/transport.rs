@@ -188,14 +188,25 @@ pub(super) async fn fetch_json<T: DeserializeOwned>(
     fetch_large_json(request, timeout, MAX_RESPONSE_BYTES, &AtomicUsize::new(0)).await
 }
 
-/// Adds the bytes that arrive to `total_bytes`, which competing downloads share as they share the client's link.
-/// Within each `timeout` they must receive a MiB together, and this one a quarter of that.
+/// As [`fetch_large_body`], for JSON.
 pub(super) async fn fetch_large_json<T: DeserializeOwned>(
     request: RequestBuilder,
     timeout: Duration,
     max_bytes: usize,
     total_bytes: &AtomicUsize,
 ) -> Result<T, Failure> {
+    let body = fetch_large_body(request, timeout, max_bytes, total_bytes).await?;
+    serde_json::from_slice(&body).map_err(Failure::from_invalid)
+}
+
+/// Adds the bytes that arrive to `total_bytes`, which competing downloads share as they share the client's link.
+/// Within each `timeout` they must receive a MiB together, and this one a quarter of that.
+pub(super) async fn fetch_large_body(
+    request: RequestBuilder,
+    timeout: Duration,
+    max_bytes: usize,
+    total_bytes: &AtomicUsize,
+) -> Result<Vec<u8>, Failure> {
     let counters = [&AtomicUsize::new(0), total_bytes];
     let load_counters = || counters.map(|counter| counter.load(Ordering::Relaxed));
     let mut download = pin!(async { read_body(send_request(request).await?, max_bytes, &counters).await });
@@ -203,7 +214,7 @@ pub(super) async fn fetch_large_json<T: DeserializeOwned>(
         let [own_start, total_start] = load_counters();
         tokio::select! {
             biased;
-            body = &mut download => return serde_json::from_slice(&body?).map_err(Failure::from_invalid),
+            body = &mut download => return body,
             () = sleep(timeout) => {}
         }
         let [own, total] = load_counters();

@@ -114,7 +114,7 @@ fn the_encoding_of_a_ceremony_is_stable() {
         Hash::compute(&Vec::from_iter(cluster.blocks.iter().map(|(_, system_data)| &system_data[..])));
     assert_eq!(
         digest.to_string(),
-        "01e48ace927ba6aba94d01d783611935c482d56be377dbbef64c22abdf93f560",
+        "2ab298c970ff9fb6d98ffab0add584ac5ef9e8b0545b59e83f22f597fb34430c",
         "a released encoding of a chunk, a Change or its Parameters must keep decoding"
     );
 }

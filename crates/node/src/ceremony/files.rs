@@ -1,16 +1,19 @@
-//! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain.
+//! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain or its archives.
 
 use std::{fs, io};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
+use tiercert_api::CeremonyStore;
 use tiercert_config::{CeremonyKeys, NodeConfig, erase_file, erase_keys, replace_public_file};
 use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::{ApprovedChange, Checkpoint};
-use tiercert_types::{Epoch, EpochInfo, Hash, PublicKey};
+use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, Hash, Height, PublicKey};
 
 const APPROVAL_FILE: &str = "ceremony.approval";
+/// A file for each block of the ceremony of the present shares, named by its height. Only a node that prunes has it.
+const BLOCK_DIRECTORY: &str = "ceremony-blocks";
 
 pub struct CeremonyFiles {
     pub config: NodeConfig,
@@ -81,6 +84,33 @@ impl CeremonyFiles {
         self.write_value(&format_checkpoint_name(checkpoint.epoch), checkpoint)
     }
 
+    pub fn read_block(&self, height: Height) -> Result<Option<CeremonyBlock>> {
+        self.read_value(&format!("{BLOCK_DIRECTORY}/{height}"))
+    }
+
+    pub fn write_block(&self, block: &CeremonyBlock) -> Result<()> {
+        let directory = self.config.data_dir.join(BLOCK_DIRECTORY);
+        fs::create_dir_all(&directory)
+            .and_then(|()| fs::File::open(&self.config.data_dir)?.sync_all())
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        self.write_value(&format!("{BLOCK_DIRECTORY}/{}", block.header.height), block)
+    }
+
+    /// [`Self::write_block`] must have run.
+    pub fn remove_blocks_below(&self, first_height: Height) -> Result<()> {
+        let directory = self.config.data_dir.join(BLOCK_DIRECTORY);
+        for entry in
+            fs::read_dir(&directory).with_context(|| format!("cannot list {}", directory.display()))?
+        {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().parse().is_ok_and(|height: Height| height < first_height) {
+                fs::remove_file(entry.path())
+                    .with_context(|| format!("cannot remove {}", entry.path().display()))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn read_approval(&self) -> Result<Option<ApprovedChange>> {
         Ok(self.read_value(APPROVAL_FILE)?.map(|(change, approval)| ApprovedChange { change, approval }))
     }
@@ -110,5 +140,15 @@ impl CeremonyFiles {
 
     fn compute_checksum(&self, name: &str, content: &[u8]) -> Hash {
         Hash::compute(&[&self.config.chain_id.0, name.as_bytes(), content])
+    }
+}
+
+impl CeremonyStore for CeremonyFiles {
+    fn load_checkpoint(&self, epoch: Epoch) -> Option<Vec<u8>> {
+        borsh::to_vec(&self.read_checkpoint(epoch).ok()??).ok()
+    }
+
+    fn load_block(&self, height: Height) -> Option<CeremonyBlock> {
+        self.read_block(height).ok()?
     }
 }

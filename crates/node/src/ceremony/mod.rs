@@ -1,5 +1,6 @@
 //! The `ceremony` thread: it evaluates the changes of the validator set in the final blocks, and takes part in them.
 
+mod epochs;
 mod files;
 mod mailbox;
 mod runner;
@@ -13,7 +14,12 @@ use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_types::{Block, Epoch, EpochInfo};
 use tokio::sync::oneshot;
 
-pub use self::{files::CeremonyFiles, mailbox::NodeCondition, runner::Resources};
+pub use self::{
+    epochs::{find_dealing_epoch, read_epoch},
+    files::CeremonyFiles,
+    mailbox::NodeCondition,
+    runner::Resources,
+};
 use self::{mailbox::Mailbox, runner::run_ceremonies};
 use crate::{control::Response, threads::spawn_thread};
 

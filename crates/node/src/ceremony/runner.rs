@@ -14,6 +14,7 @@ use tiercert_storage::Reader;
 use tiercert_types::{Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use super::{
+    epochs::{find_dealing_epoch, read_epoch},
     files::CeremonyFiles,
     mailbox::{Mailbox, NodeCondition},
 };
@@ -28,6 +29,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a failure of the disk, or at a damaged block.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub struct Resources {
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
@@ -36,16 +38,8 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// Also returns the first height of `epoch`.
     fn read_epoch(&self, epoch: Epoch) -> Result<(Arc<EpochInfo>, Height)> {
-        if epoch == Epoch::ZERO {
-            return Ok((Arc::new((&*self.genesis).into()), Height(1)));
-        }
-        let start = self
-            .reader
-            .read_epoch_start(epoch)?
-            .with_context(|| format!("the start of epoch {epoch} is not stored"))?;
-        Ok((start.info.clone(), start.get_first_height()))
+        read_epoch(&self.genesis, &self.reader, epoch)
     }
 
     /// Returns a height from `first_height` on, below which all blocks predate system data. They can be years of history.
@@ -72,18 +66,27 @@ impl Resources {
             && earlier_epochs.any(|epoch| self.read_epoch(epoch).is_ok_and(|(info, _)| is_listed(&info)))
     }
 
-    /// Returns the epoch of the log, or if this node lacks its share there, the epoch whose ceremony dealt that.
+    /// Returns the epoch of the log, or else the one whose ceremony dealt the present shares: if this node lacks its
+    /// share, or must find that ceremony's blocks before it prunes them.
     fn find_first_epoch(&self) -> Result<Epoch> {
         let (latest, _) = self.read_epoch(self.reader.get_epoch())?;
-        let share_keys = self.files.find_share_keys(&latest);
-        if share_keys.is_some() && latest.epoch > Epoch::ZERO && self.files.read_share(&latest).is_none() {
-            for epoch in Epoch::ZERO.iter_through(latest.epoch - 1).rev() {
-                if self.files.find_share_keys(&self.read_epoch(epoch)?.0) != share_keys {
-                    return Ok(epoch);
-                }
-            }
+        let lacks_share =
+            self.files.find_share_keys(&latest).is_some() && self.files.read_share(&latest).is_none();
+        if (lacks_share || !self.files.config.archives.is_empty())
+            && let Some(epoch) = find_dealing_epoch(&self.genesis, &self.reader, latest.epoch)?
+            && (lacks_share
+                || !self.files.read_checkpoint(epoch)?.is_some_and(|stored| stored.has_started_change()))
+        {
+            return Ok(epoch);
         }
         Ok(latest.epoch)
+    }
+
+    /// Whether `height` is pruned, and the node needs nothing more of `epoch`.
+    fn is_obsolete(&self, epoch: Epoch, height: Height) -> Result<bool> {
+        Ok(height < self.reader.get_earliest_height()
+            && epoch < self.reader.get_epoch()
+            && epoch != self.find_first_epoch()?)
     }
 }
 
@@ -175,10 +178,23 @@ impl<'a> Runner<'a> {
             }
             // All blocks of an ended epoch are stored.
             let has_ended = reader.get_epoch() > epoch;
+            // The retry starts from the stored checkpoint, which the `pruning` thread replaces if it is lost.
+            let height = self.ceremony.get_next_height();
+            if height < reader.get_earliest_height() {
+                if self.resources.is_obsolete(epoch, height)? {
+                    break;
+                }
+                let block = self.resources.files.read_block(height)?;
+                let block =
+                    block.with_context(|| format!("height {height} is pruned: run `tiercert sync-state`"))?;
+                self.apply_block(&block.header, &block.system_data)?;
+                continue;
+            }
             match retry_until_success(mailbox, || self.read_next_block()) {
                 Some((header, system_data)) if header.get_epoch() == epoch => {
                     self.apply_block(&header, &system_data)?
                 }
+                None if height < reader.get_earliest_height() => {}
                 _ if has_ended => break,
                 Some(_) => thread::sleep(POLL_INTERVAL),
                 None => {
@@ -197,7 +213,10 @@ impl<'a> Runner<'a> {
             return Ok(Some(block.clone()));
         }
         drop(state);
-        let stored = self.resources.reader.read_final(height)?;
+        let stored = match self.resources.reader.read_final(height) {
+            Err(tiercert_storage::Error::Pruned { .. }) => None,
+            result => result?,
+        };
         Ok(stored.map(|stored| (stored.block.header.clone(), stored.block.get_system_data())))
     }
 

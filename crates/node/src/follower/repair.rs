@@ -3,62 +3,21 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::StreamExt;
 use tiercert_protocol::follower::EpochVerifier;
 use tiercert_storage::Reader;
-use tiercert_types::{
-    Epoch, EpochStart, FinalBlock, Genesis, Height, Record,
-    replication::{Frame, FrameDecoder, StreamRequest},
-};
-use tokio::{
-    sync::mpsc,
-    time::{sleep, timeout},
-};
+use tiercert_types::{Epoch, EpochStart, FinalBlock, Genesis, Height, Record, replication::StreamRequest};
+use tokio::{sync::mpsc, time::sleep};
 
-use crate::{completion::Completion, upstreams::Upstreams};
+use crate::{completion::Completion, record_stream::RecordStream, upstreams::Upstreams};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// For each repaired item. It allows the largest default block on a link of 2.3 Mbit/s.
-const ITEM_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Repairer {
     pub genesis: Arc<Genesis>,
     pub reader: Reader,
     pub upstreams: Upstreams,
     pub completions: mpsc::Sender<Completion>,
-}
-
-/// The blocks and epochs of one replication stream.
-struct RecordStream<'a> {
-    chunks: futures::stream::BoxStream<'a, Result<bytes::Bytes, tiercert_client::Failure>>,
-    decoder: FrameDecoder,
-}
-
-impl RecordStream<'_> {
-    /// Returns a `Record::Final` or a `Record::EpochStart`, not yet verified.
-    async fn read_record(&mut self) -> Result<Record> {
-        let mut preliminary_block = None;
-        loop {
-            match self.decoder.take_frame()? {
-                None => self.decoder.append(&self.chunks.next().await.context("the stream ended early")??),
-                Some(Frame::Heartbeat | Frame::Saved(_)) => {}
-                Some(Frame::Error(message)) => {
-                    bail!("the upstream ended the stream: {:?}", format!("{message:.200}"))
-                }
-                Some(Frame::EpochStart(start)) => return Ok(Record::EpochStart(start)),
-                Some(Frame::Final(block)) => return Ok(Record::Final(block)),
-                Some(Frame::Preliminary { block, aggregate }) => {
-                    _ = preliminary_block.get_or_insert((block, aggregate))
-                }
-                Some(Frame::Full(full)) => {
-                    let (block, preliminary) =
-                        preliminary_block.context("a full certificate precedes its block")?;
-                    return Ok(Record::Final(FinalBlock { block, preliminary, full }));
-                }
-            }
-        }
-    }
 }
 
 impl Repairer {
@@ -82,10 +41,7 @@ impl Repairer {
     }
 
     fn open_stream(&self, upstream: usize, request: StreamRequest) -> RecordStream<'_> {
-        RecordStream {
-            chunks: self.upstreams.open_stream(upstream, request),
-            decoder: FrameDecoder::default(),
-        }
+        RecordStream::new(self.upstreams.open_stream(upstream, request))
     }
 
     fn load_verifier(&self, epoch: Epoch) -> Result<EpochVerifier> {
@@ -101,7 +57,7 @@ impl Repairer {
         // A stream without blocks has only the starts of the later epochs.
         let request =
             StreamRequest { from_height: Height::MAX, to_height: Some(Height::MAX - 1), epoch: epoch - 1 };
-        let record = timeout(ITEM_TIMEOUT, self.open_stream(upstream, request).read_record()).await??;
+        let record = self.open_stream(upstream, request).read_record().await?;
         let Record::EpochStart(start) = record else { bail!("the stream lacks the start of epoch {epoch}") };
         self.load_verifier(epoch - 1)?.verify_handover(&start)?;
         Ok(start)
@@ -138,7 +94,7 @@ impl Repairer {
             StreamRequest { from_height, to_height: Some(to_height), epoch: self.reader.get_epoch() };
         let (mut stream, mut verifier) = (self.open_stream(upstream, request), None::<EpochVerifier>);
         for height in from_height.iter_through(to_height) {
-            let record = timeout(ITEM_TIMEOUT, stream.read_record()).await??;
+            let record = stream.read_record().await?;
             let Record::Final(FinalBlock { block, preliminary, full }) = &record else {
                 bail!("the stream lacks height {height}")
             };

@@ -113,6 +113,7 @@ fn enter_next_epoch(mut log: DurableState, is_listed: bool) -> DurableState {
         share_width: 1,
         group_key: Default::default(),
         parameters: Default::default(),
+        retain_blocks: None,
         members: Vec::new(),
     };
     let reports = Vec::from_iter(is_listed.then(|| ForceReport { nonce: NONCE, ..ForceReport::default() }));

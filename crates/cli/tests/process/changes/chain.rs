@@ -55,15 +55,17 @@ impl Chain {
     /// Returns once the nodes 0 to 3 are ready validators, with 200 ms blocks.
     pub fn start() -> Self {
         let mut chain = Self::new();
-        (0..4).for_each(|node| chain.generate_keys(node, ""));
-        chain.workspace.run(&format!(
-            "genesis --out . --block-interval-ms 200 --roster{}",
-            format_roster(&chain.members)
-        ));
+        chain.create_genesis("--block-interval-ms 200");
         (0..4).for_each(|node| chain.initialize_node(node, &format!("--share shares/share-{node}.key")));
         chain.spawn_nodes(&[0, 1, 2, 3]);
         chain.wait_for_members();
         chain
+    }
+
+    /// Generates the keys of the nodes 0 to 3, and deals their shares.
+    pub fn create_genesis(&self, options: &str) {
+        (0..4).for_each(|node| self.generate_keys(node, ""));
+        self.workspace.run(&format!("genesis --out . {options} --roster{}", format_roster(&self.members)));
     }
 
     pub fn get_peer_address(&self, node: usize) -> String {
@@ -88,7 +90,7 @@ impl Chain {
             .run(&format!("keygen --dir node-{node} --region {region} --address {address} {options}"));
     }
 
-    fn initialize_node(&self, node: usize, options: &str) {
+    pub fn initialize_node(&self, node: usize, options: &str) {
         let address = self.get_api_address(node);
         self.workspace
             .run(&format!("init --dir node-{node} --genesis genesis.json --api-address {address} {options}"));

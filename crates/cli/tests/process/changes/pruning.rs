@@ -1,0 +1,209 @@
+//! Pruning, archives and `sync-state`.
+//!
+//! A node keeps the blocks of its transaction index, about three minutes. So each chain starts with clocks that are
+//! behind, and its blocks become old when the nodes restart with the true time.
+
+use std::{fs, time::SystemTime};
+
+use serde_json::{Value, json};
+use tiercert_types::{ApplicationState, Role};
+
+use super::chain::Chain;
+use crate::{
+    probes::fetch_metric,
+    support::{EXECUTABLE, fetch_json, send_request, wait_for, wait_for_status},
+};
+
+const ARCHIVE: usize = 8;
+const VALIDATORS: [usize; 4] = [0, 1, 2, 3];
+const CLOCK_LAG_MS: u64 = 600_000;
+const CLOCK_FAULT: &str = "\n[development.faults]\nclock_offset_us = -600_000_000\n";
+
+fn get_lagging_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - CLOCK_LAG_MS
+}
+
+impl Chain {
+    /// With `application_command`, the workspace must have `app.json`.
+    fn start_in_past(&mut self, genesis_options: &str, application_command: Option<&str>) {
+        let application = application_command.map_or("", |_| "--application-genesis app.json");
+        let time_ms = get_lagging_time_ms();
+        self.create_genesis(&format!(
+            "--development --genesis-time-ms {time_ms} {genesis_options} {application}"
+        ));
+        for node in VALIDATORS {
+            self.initialize_node(node, &format!("--share shares/share-{node}.key {application}"));
+        }
+        let upstreams = VALIDATORS.map(|node| self.get_url(node)).join(" ");
+        self.initialize_node(ARCHIVE, &format!("--archive {application} --upstream {upstreams}"));
+        for node in [0, 1, 2, 3, ARCHIVE] {
+            self.edit_file(node, "config.toml", |text| text + CLOCK_FAULT);
+            application_command.inspect(|command| self.set_application_command(node, command));
+            self.spawn_nodes(&[node]);
+        }
+        self.wait_for_members();
+    }
+
+    fn set_application_command(&self, node: usize, command: &str) {
+        let table = format!("[application]\ncommand = {command:?}\n");
+        self.edit_file(node, "config.toml", |text| text.replace("[application]\n", &table));
+    }
+
+    fn list_archive(&self, node: usize, archive: usize) {
+        self.edit_file(node, "config.toml", |text| {
+            format!("archives = [{:?}]\n{text}", self.get_url(archive))
+        });
+    }
+
+    /// Restarts `nodes` with the true time.
+    fn correct_clocks(&mut self, nodes: &[usize]) {
+        self.kill_nodes(nodes);
+        nodes
+            .iter()
+            .for_each(|&node| self.edit_file(node, "config.toml", |text| text.replace(CLOCK_FAULT, "")));
+        self.spawn_nodes(nodes);
+    }
+
+    fn wait_for_earliest_height(&self, node: usize, height: u64) -> u64 {
+        wait_for_status(&self.get_url(node), |status| status.earliest_height >= height).earliest_height
+    }
+
+    fn wait_for_archive_limit(&self, node: usize) {
+        let series = "tiercert_pruning_limited{cause=\"archives\"}";
+        wait_for_status(&self.get_url(node), |_| true);
+        wait_for(series, || (fetch_metric(&self.get_url(node), series)? == 1.0).then_some(()));
+    }
+
+    fn sync_state(&self, node: usize, source: usize) -> Value {
+        let command =
+            format!("sync-state --json --config node-{node}/config.toml --endpoint {}", self.get_url(source));
+        serde_json::from_str(&self.workspace.run(&command)).unwrap()
+    }
+}
+
+#[test]
+fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_pruned_chain() {
+    let mut chain = Chain::new();
+    chain.start_in_past("--block-interval-ms 200", None);
+    let payment = json!({"payload": "01", "expires_at_ms": get_lagging_time_ms() + 60_000});
+    let url = format!("{}/v1/transactions?wait=saved", chain.get_url(0));
+    let proof =
+        wait_for("a proof", || Some(send_request(&url, Some(&payment))).filter(|(code, _)| *code == 200)).1;
+    let (id, payment_height) = (proof["id"].as_str().unwrap(), &proof["finality"]["header"]["height"]);
+    chain.change_members(&VALIDATORS, "--refresh-shares --set retain_blocks=5");
+    let epoch = fetch_json(&format!("{}/v1/epochs/1", chain.get_url(0)));
+    let first_height = epoch["finality"]["header"]["height"].as_u64().unwrap() + 1;
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > first_height + 5);
+
+    // Validator 3 lists a node that is no archive.
+    [(0, ARCHIVE), (1, ARCHIVE), (2, ARCHIVE), (3, 2)]
+        .iter()
+        .for_each(|&(node, other)| chain.list_archive(node, other));
+    chain.kill_nodes(&[ARCHIVE]);
+    chain.correct_clocks(&VALIDATORS);
+    chain.wait_for_archive_limit(0);
+    assert_eq!(chain.wait_for_earliest_height(0, 0), 1);
+    chain.edit_file(ARCHIVE, "config.toml", |text| text.replace(CLOCK_FAULT, ""));
+    chain.spawn_nodes(&[ARCHIVE]);
+    (0..3).for_each(|node| _ = chain.wait_for_earliest_height(node, first_height));
+    chain.wait_for_archive_limit(3);
+    assert_eq!(chain.wait_for_earliest_height(3, 0), 1);
+
+    // Each epoch begins a segment, and a segment is deleted after two later ones have recorded the earliest height.
+    let first_segment = chain.get_path(0, "data/0000000001.log");
+    assert!(first_segment.exists());
+    (0..2).for_each(|_| chain.change_members(&VALIDATORS, ""));
+    wait_for("the deletion of a segment", || (!first_segment.exists()).then_some(()));
+
+    let proof_path = format!("blocks/{payment_height}/transactions/{id}");
+    let resent = (String::from("transactions?wait=full"), Some(&payment));
+    let paths = ["blocks/1", "finality/1", "finality/stream?from_height=1", &proof_path];
+    for (path, body) in paths.into_iter().map(|path| (path.into(), None)).chain([resent]) {
+        let (code, body) = send_request(&format!("{}/v1/{path}", chain.get_url(1)), body);
+        assert_eq!((code, body["error"]["code"].as_str()), (410, Some("pruned")), "{path}: {body}");
+        assert!(body["error"]["earliest_height"].as_u64() >= Some(first_height));
+    }
+    let outcome = format!(
+        "outcome --id {id} --expires-at-ms {} {}",
+        payment["expires_at_ms"],
+        chain.format_connection(1)
+    );
+    chain.workspace.spawn(&outcome).assert_exit(1, "pruned");
+    assert!(
+        chain.workspace.run(&format!("{outcome} --endpoint {}", chain.get_url(ARCHIVE))).contains("included")
+    );
+
+    // Only validator 1, which prunes, supplies the ceremony.
+    chain.kill_nodes(&[2, ARCHIVE]);
+    fs::remove_dir_all(chain.get_path(2, "data")).unwrap();
+    let summary = chain.sync_state(2, 1);
+    assert!(summary["epoch"] == 3 && summary["earliest_height"].as_u64() > Some(first_height), "{summary}");
+    chain.spawn_nodes(&[2]);
+    chain.wait_for_members();
+    chain.assert_share_is_used(2);
+    assert_eq!(fetch_metric(&chain.get_url(2), "tiercert_damaged_heights"), Some(0.0));
+
+    chain.list_archive(ARCHIVE, 0);
+    chain.workspace.spawn("node --config node-8/config.toml").assert_exit(1, "is marked as an archive");
+}
+
+#[test]
+fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
+    let mut chain = Chain::new();
+    let application_genesis = json!({"chain_id": "ledger", "app_state": {"accounts": []}});
+    fs::write(chain.workspace.get_path("app.json"), application_genesis.to_string()).unwrap();
+    let command = format!(
+        "{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}} --snapshot-interval 20"
+    );
+    chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", Some(&command));
+    let absent_height = wait_for_status(&chain.get_url(3), |status| status.saved_height > 0).full_height;
+    chain.kill_nodes(&[3]);
+    // A node prunes nothing above its checkpoint of the ceremony, which it stores every 256 blocks.
+    let height = absent_height + 60;
+    for node in [0, 1, 2] {
+        let url = format!("{}/v1/replication/checkpoints/0", chain.get_url(node));
+        wait_for("a checkpoint", || {
+            let bytes =
+                ureq::get(&url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()?;
+            (borsh::from_slice::<tiercert_dkg::Checkpoint>(&bytes).unwrap().next_height.0 > height)
+                .then_some(())
+        });
+        chain.list_archive(node, ARCHIVE);
+    }
+    chain.correct_clocks(&[0, 1, 2, ARCHIVE]);
+    (0..3).for_each(|node| _ = chain.wait_for_earliest_height(node, height - 1));
+    let (code, body) = send_request(&format!("{}/v1/executions/1", chain.get_url(0)), None);
+    assert_eq!(code, 410, "{body}");
+    fetch_json(&format!("{}/v1/executions/1", chain.get_url(ARCHIVE)));
+
+    chain.edit_file(3, "config.toml", |text| text.replace(CLOCK_FAULT, ""));
+    fs::remove_dir_all(chain.get_path(3, "application")).unwrap();
+    let command_line = format!("sync-state --config node-3/config.toml --endpoint {}", chain.get_url(0));
+    chain.workspace.spawn(&command_line).assert_exit(1, "lists no `archives`");
+    chain.list_archive(3, ARCHIVE);
+    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64().unwrap() > absent_height + 20);
+    chain.spawn_nodes(&[3]);
+
+    chain.generate_keys(4, "");
+    chain.initialize_node(4, &format!("--application-genesis app.json --upstream {}", chain.get_url(1)));
+    chain.set_application_command(4, &command);
+    let summary = chain.sync_state(4, 0);
+    let [earliest_height, app_height] =
+        ["earliest_height", "app_height"].map(|key| summary[key].as_u64().unwrap());
+    assert!(1 < earliest_height && earliest_height < app_height && app_height % 20 == 0, "{summary}");
+    chain.spawn_nodes(&[4]);
+    chain.wait_until_ready(4, Role::Follower);
+    chain.change_members(&[1, 2, 3, 4], "");
+
+    // Blocks and results then need both nodes that have skipped the history.
+    chain.kill_nodes(&[1]);
+    let certified_height = wait_for_status(&chain.get_url(2), |_| true).application.unwrap().app_height + 10;
+    for node in [3, 4] {
+        wait_for_status(&chain.get_url(node), |status| {
+            status.application.as_ref().is_some_and(|application| {
+                application.state == ApplicationState::Ready
+                    && application.certified_app_height > certified_height
+            })
+        });
+    }
+}
