@@ -28,7 +28,7 @@ fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
     match message {
         Message::Stripes { proposal, .. } => proposal.header.get_proposer() != index,
         Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
-        Message::Lane(LaneMessage::Stripes(_))
+        Message::Lane(LaneMessage::Stripes(_) | LaneMessage::Offer { .. })
         | Message::Votes(_)
         | Message::Certificate(_)
         | Message::ProposalSignature(_)

@@ -164,7 +164,7 @@ impl StripeLayout {
         Self::encode_stripes(body, data_count, parity_count.min(region_size))
     }
 
-    /// Likewise for a batch, which may fill the links. It has half as much parity as data, and few enough data stripes to give
+    /// Likewise for a batch, which may fill the links. It has half as much parity as data, at most one stripe for each further relay, and few enough data stripes to give
     /// each of `relay_count` relays the same number, since each message lists the hashes of all.
     pub fn encode_batch(
         body: &Bytes,
@@ -177,7 +177,8 @@ impl StripeLayout {
         }
         let min_count = max_count.div_ceil(3).max(MIN_STRIPE_COUNT);
         let data_count = min_count.next_multiple_of(relay_count.unwrap_or(max_count)).min(max_count);
-        Self::encode_stripes(body, data_count, data_count.div_ceil(2))
+        let max_parity_count = relay_count.map_or(data_count, |count| (count - 1).max(1));
+        Self::encode_stripes(body, data_count, data_count.div_ceil(2).min(max_parity_count))
     }
 
     /// Adds `parity_count` stripes to each segment.

@@ -59,11 +59,11 @@ pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId};
 pub use job::{Job, JobResult};
 pub use message::{
-    AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart, EvidenceRequest,
-    Fact, FullProof, Hop, LaneMessage, MAX_ANSWER_BYTES, MergeRequest, Message, NoncePath, Progress,
-    Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope,
-    ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, SurveyOptions, SurveyStep, Transit,
-    VerifiedMessage,
+    Acknowledgement, AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart,
+    EvidenceRequest, Fact, FullProof, Hop, LaneEntry, LaneMessage, MAX_ANSWER_BYTES, MergeRequest, Message,
+    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route,
+    RoutedMessage, Scope, Segment, ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution,
+    SurveyOptions, SurveyStep, Transit, VerifiedMessage,
 };
 pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;

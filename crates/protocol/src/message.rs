@@ -26,7 +26,8 @@ use tiercert_types::{
 };
 
 pub use self::lanes::{
-    BatchHeader, BatchId, BatchStripes, Cut, CutPart, LaneMessage, Sequence, SignedBatchHeader,
+    Acknowledgement, BatchHeader, BatchId, BatchStripes, Cut, CutPart, LaneEntry, LaneMessage, Segment,
+    Sequence, SignedBatchHeader,
 };
 pub use self::survey::{
     AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND, NoncePath, RequestKind, Scope, SurveyOptions,
@@ -553,7 +554,9 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
                 | Self::Block(_)
                 | Self::Stripes { .. }
                 | Self::Transactions { .. }
-                | Self::Lane(LaneMessage::Transactions { .. } | LaneMessage::Stripes(_))
+                | Self::Lane(
+                    LaneMessage::Transactions { .. } | LaneMessage::Offer { .. } | LaneMessage::Stripes(_)
+                )
                 | Self::Chunks { .. }
                 | Self::Routed(RoutedMessage { is_bulk: true, .. })
         )
@@ -611,7 +614,8 @@ impl Message {
     }
 
     pub fn decode_with_hint(mut bytes: &[u8]) -> io::Result<(Self, Option<Hint>)> {
-        static LANE_TAG: LazyLock<u8> = LazyLock::new(|| encode(&<Message>::Lane(LaneMessage::Tip(0)))[0]);
+        static LANE_TAG: LazyLock<u8> =
+            LazyLock::new(|| encode(&<Message>::Lane(LaneMessage::ReceiptRequest { stream_id: 0 }))[0]);
         let is_large = bytes
             .first()
             .is_some_and(|tag| *tag <= Self::STRIPE_TAG || [Self::ROUTED_TAG, *LANE_TAG].contains(tag));

@@ -16,7 +16,12 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
         | Message::ClockRequest { .. }
         | Message::RecoveryRequest { .. }
         | Message::Nonce { .. }
-        | Message::Lane(LaneMessage::Transactions { .. } | LaneMessage::StripeRequest { .. })
+        | Message::Lane(
+            LaneMessage::Transactions { .. }
+            | LaneMessage::ReceiptRequest { .. }
+            | LaneMessage::Offer { .. }
+            | LaneMessage::StripeRequest { .. },
+        )
         | Message::Transactions { .. } => Some(message),
         Message::NoncePath(_) if is_loopback => Some(message),
         // A nonce and an empty answer get the result of a survey, which keeps `quorum_margin` current.
@@ -37,7 +42,9 @@ pub fn is_relay_request(message: &VerifiedMessage) -> bool {
     matches!(
         message,
         Message::Transactions { .. }
-            | Message::Lane(LaneMessage::Transactions { .. })
+            | Message::Lane(
+                LaneMessage::Transactions { .. } | LaneMessage::Offer { destination: Some(_), .. }
+            )
             | Message::Survey {
                 step: SurveyStep::Request { .. }
                     | SurveyStep::Call { scope: Scope::Shard | Scope::Region, .. },

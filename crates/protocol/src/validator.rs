@@ -142,7 +142,7 @@ impl Validator {
             threshold: Threshold::new(config.clone(), signer.clone(), verifier.clone()),
             presigning: Presigning::default(),
             proposals: Proposals::default(),
-            transactions: Transactions::new(config.clone(), signer.clone(), verifier.clone()),
+            transactions: Transactions::new(signer.clone(), verifier.clone(), &context),
             executions: Executions::default(),
             system_data: SystemData::new(),
             fetcher: Fetcher::default(),
@@ -525,7 +525,7 @@ impl Validator {
         let now = self.context.now;
         self.proposals.assemble_blocks(&mut self.chain, &self.context, &mut self.outbox);
         if let Some(lanes) = &mut self.transactions.lanes {
-            lanes.assemble_blocks(&mut self.proposals, &self.context, &mut self.outbox);
+            lanes.assemble_blocks(&mut self.proposals, &self.chain, &self.context, &mut self.outbox);
         }
         if let Some((block, proof)) = self.fetcher.take_next_block(&mut self.chain, &self.log) {
             self.check_own_vote(&get_preliminary(&proof));

@@ -28,7 +28,7 @@ mod simulation;
 mod slow_period;
 mod usage;
 
-pub use adversary::{ProposalTactic, Tactics, floods::Flood, mutation::mutate_bytes};
+pub use adversary::{ProposalTactic, SourceTactic, Tactics, floods::Flood, mutation::mutate_bytes};
 pub use config::{Config, HostConfig};
 pub use disk::DiskFault;
 pub use heap::HeapUsage;

@@ -18,10 +18,10 @@ pub enum DataPath {
     /// The proposer sends the whole body, whose size follows estimates of the links and disks.
     #[default]
     Estimates,
-    /// Each region sends batches ahead of the block, as fast as a quorum acknowledges them. That doubles the payload
-    /// of a limited link, and keeps the order of each client. It is off because it costs more CPU, and misses limits of
-    /// the simulator's tests with slow links and faulty relays. Turn it on for more than 10,000 transactions a second
-    /// among at most 120 validators.
+    /// Each region orders its transactions, and sends a large load ahead of the block, as fast as a quorum acknowledges
+    /// it. That doubles the payload of a limited link, keeps rounds short behind a slow link or disk, and keeps the order of
+    /// each client. It is off because a slow region that no quorum needs then falls behind, which tests of the simulator
+    /// forbid. Turn it on if the order matters, or for more than 10,000 transactions a second.
     Lanes,
     /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
     /// behind one slow link or disk. It is off because it refuses loads that fit. Turn it on only to compare it with `Lanes`.

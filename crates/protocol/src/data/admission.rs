@@ -97,11 +97,15 @@ impl Claims {
 
     /// With this validator. If half of the shard claims, which faulty members rarely can alone, so do the other shards.
     pub fn estimate_claimant_count(&self, context: &Context) -> usize {
+        self.estimate_claimant_count_among(context.config.validator_count, context)
+    }
+
+    /// Likewise among `validator_count` validators that include this shard.
+    pub fn estimate_claimant_count_among(&self, validator_count: usize, context: &Context) -> usize {
         let peer_count =
             self.ends_at_us.values().filter(|&&end_us| context.now.monotonic_us < end_us).count();
         let shard_size = context.config.get_shard_members().len();
-        let represented_count =
-            if 2 * peer_count >= shard_size { context.config.validator_count } else { shard_size };
+        let represented_count = if 2 * peer_count >= shard_size { validator_count } else { shard_size };
         (1 + peer_count) * represented_count / shard_size
     }
 }

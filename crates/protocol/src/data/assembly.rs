@@ -29,8 +29,10 @@ const MASS_LOSS_STRIPE_COUNT: usize = 2;
 const MIN_POLLED_BYTES: usize = 64 << 10;
 /// The most stripes that a repairer sends to the cells without a request: a lost one, and one that may only be late.
 const MAX_PUSHED_STRIPE_COUNT: usize = 2;
-/// For this long, a validator that lags waits for the batches of a cut. The whole block would queue behind those.
+/// A validator that lags waits for the batches of a cut until no stripe has come for this long, and at most for the next
+/// time. The whole block would queue behind them.
 const CUT_TIMEOUT_US: u64 = 1_000_000;
+const MAX_CUT_WAIT_US: u64 = 8_000_000;
 
 pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
@@ -38,6 +40,8 @@ pub struct Assembly {
     batch: Option<Arc<SignedBatchHeader>>,
     /// The body of the proposal, until the batches that it names are complete.
     awaited_cut: Option<Cut>,
+    /// The monotonic time of the last stripe of those batches.
+    cut_progress_at_us: u64,
     /// Whether the stripes have yielded a block, a cut or a batch.
     has_content: bool,
     stripes: Vec<Option<Bytes>>,
@@ -75,6 +79,7 @@ impl Assembly {
             proposal,
             batch: None,
             awaited_cut: None,
+            cut_progress_at_us: 0,
             has_content: false,
             stripes: vec![None; stripe_count],
             body: PartialBody::default(),
@@ -197,7 +202,8 @@ impl Assembly {
 
     pub fn get_expected_end_us(&self) -> u64 {
         if self.awaited_cut.is_some() {
-            self.get_start_us() + CUT_TIMEOUT_US
+            (self.get_start_us().max(self.cut_progress_at_us) + CUT_TIMEOUT_US)
+                .min(self.get_start_us() + MAX_CUT_WAIT_US)
         } else {
             self.pulls.get_expected_end_us()
         }
@@ -453,14 +459,23 @@ impl Assembly {
         self.awaited_cut.as_ref()
     }
 
-    /// Builds the block from the `transactions` that the awaited cut names. A mismatch with the header blames nobody,
-    /// since a source may have signed two batches.
+    pub fn record_cut_progress(&mut self, progress_at_us: u64) {
+        self.cut_progress_at_us = progress_at_us;
+    }
+
+    /// Builds the block from the `transactions` that the awaited cut names, and returns whether it matches the header. A
+    /// mismatch blames nobody, since a source may have signed two batches.
     pub fn resolve_cut<'a>(
         &mut self,
         transactions: impl Iterator<Item = (Hash, &'a Transaction)>,
         context: &Context,
-    ) {
-        let Some(Cut { system_data, .. }) = self.awaited_cut.take() else { return };
+    ) -> bool {
+        let Some(Cut { inline_entries, system_data, .. }) = self.awaited_cut.take() else { return false };
+        let inline = Vec::from_iter(Block::decode_transactions(&inline_entries));
+        // The closure shortens the lifetime of the references to that of `inline`.
+        let transactions = transactions
+            .map(|(id, transaction)| -> (Hash, &Transaction) { (id, transaction) })
+            .chain(inline.iter().map(|transaction| (transaction.compute_id(), transaction)));
         let VerifiedProposal { header, metadata, .. } = &*self.proposal;
         let mut body_bytes = system_data.len();
         let fitting = transactions.take_while(|(_, transaction)| {
@@ -472,6 +487,7 @@ impl Assembly {
         if block.header == *header && block.commitments.system_hash == system_hash {
             self.block = Some(Arc::new(block));
         }
+        self.block.is_some()
     }
 
     /// Restores the body, and blames a proposer whose stripes yield neither a block nor a cut.

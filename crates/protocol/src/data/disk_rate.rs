@@ -104,8 +104,21 @@ impl DiskRate {
         self.bytes_per_ms.into_iter().chain(self.quorum_bytes_per_ms).min()
     }
 
-    pub fn get_own_bytes_per_ms(&self) -> Option<u64> {
-        self.bytes_per_ms
+    /// The higher rate of the last two large syncs, beyond the fastest of the last small ones. One sample is enough, since the
+    /// next block may be far larger.
+    pub fn get_latest_bytes_per_ms(&self) -> Option<u64> {
+        let is_large = |sample: &&Sample| sample.body_bytes >= MIN_BODY_BYTES / 2;
+        let small = self.samples.iter().filter(|sample| !is_large(sample)).take(COMPARED_COUNT);
+        let latency_us = small.map(|sample| sample.duration_us).min()?;
+        let rates = self.samples.iter().filter(is_large).take(2).map(|sample| {
+            let transfer_us = sample.duration_us.saturating_sub(latency_us);
+            if transfer_us < MIN_TRANSFER_US.max(latency_us / 2) {
+                u64::MAX
+            } else {
+                sample.body_bytes * 1000 / transfer_us
+            }
+        });
+        rates.max().filter(|&rate| rate < u64::MAX).map(|rate| rate.max(1))
     }
 
     pub fn record_report(&mut self, sender: ValidatorIndex, bytes_per_ms: u32, context: &Context) {

@@ -10,7 +10,10 @@ use std::{
 use tiercert_types::{Block, ClientId, Hash, IdHasher, Transaction, ValidatorIndex, View};
 
 use super::admission::{Backlog, Room};
-use crate::{budget::get_transaction_cost_us, chain::Chain, execution::Work, overlay::backoff::Backoff};
+use crate::{
+    budget::get_transaction_cost_us, chain::Chain, execution::Work, message::CutPart,
+    overlay::backoff::Backoff,
+};
 
 /// The memory of an entry beyond its payload.
 const ENTRY_OVERHEAD_BYTES: usize = 320;
@@ -40,6 +43,14 @@ impl<'a> PendingIds<'a> {
         };
         self.ids.get_or_init(collect_ids).contains(id)
     }
+}
+
+/// The transactions of a block, each with its id.
+#[derive(Default)]
+pub struct Selection<'a> {
+    pub entries: Vec<(Hash, &'a Transaction)>,
+    /// The positions of the first ones in the batches, on a chain with lanes.
+    pub parts: Vec<CutPart>,
 }
 
 /// The duty to offer a transaction to proposers.
@@ -252,6 +263,10 @@ impl Pool {
 
     pub fn get_length(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn get_last_entry_id(&self) -> EntryId {
+        self.next_entry_id
     }
 
     pub fn get_entry(&self, entry_id: EntryId) -> Option<&Entry> {

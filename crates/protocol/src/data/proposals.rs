@@ -33,7 +33,7 @@ pub enum Arrival {
 /// A block of this validator, with what accompanies it.
 pub struct SealedBlock {
     pub block: Block,
-    /// If set, it is sent instead of the body.
+    /// It is sent instead of a longer body.
     pub cut: Option<Cut>,
     /// For the block's report.
     pub evidence: Vec<Certificate>,
@@ -188,7 +188,8 @@ impl Proposals {
         outbox: &mut Outbox,
     ) {
         let region_size = context.config.topology.get_mean_region_size();
-        let body = cut.map_or_else(|| block.body.clone(), |cut| cut.encode());
+        let body = cut.map(|cut| cut.encode()).filter(|cut| cut.len() < block.body.len());
+        let body = body.unwrap_or_else(|| block.body.clone());
         let (layout, stripes) = StripeLayout::encode(&body, &context.config.parameters, region_size);
         let mut proposal = Proposal {
             header: block.header.clone(),
@@ -225,11 +226,21 @@ impl Proposals {
         let is_finished = |_: &Key, assembly: &mut Assembly| {
             assembly.get_awaited_cut().is_none() || assembly.get_expected_end_us() <= context.now.monotonic_us
         };
-        for (_, assembly) in self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), is_finished) {
-            assembly.record_spread(&mut self.spreads);
-            self.is_link_slow = self.spreads.get_usual_spread_us() > context.timeouts.local_us;
+        let finished = self.assemblies.extract_if(..(self.first_view, ValidatorIndex(0)), is_finished);
+        for (_, assembly) in Vec::from_iter(finished) {
+            self.record_spread(&assembly, context);
             self.max_amplification = self.max_amplification.max(assembly.get_amplification().unwrap_or(0.0));
         }
+    }
+
+    /// Takes what the `assembly` of a proposal or batch shows of this validator's link.
+    pub(super) fn record_spread(&mut self, assembly: &Assembly, context: &Context) {
+        assembly.record_spread(&mut self.spreads);
+        self.is_link_slow = self.spreads.get_usual_spread_us() > context.timeouts.local_us;
+    }
+
+    pub(super) fn get_spreads(&self) -> &SpreadHistory {
+        &self.spreads
     }
 
     /// Whether a block that `chain` lacks is partly here, and its proposer is not known to be faulty.

@@ -38,6 +38,20 @@ impl SpreadHistory {
         self.0.front().map_or(0, |&(body_bytes, _)| self.predict_spread_us(body_bytes as u32))
     }
 
+    /// The size of a body whose spread would be `max_spread_us`, by the median. A body that is too small to show a rate
+    /// suggests `default_bytes`.
+    pub fn find_body_bytes(&self, max_spread_us: u64, default_bytes: usize) -> usize {
+        let mut sizes = [default_bytes; Self::LENGTH];
+        for (size, &(bytes, spread_us)) in sizes.iter_mut().zip(&self.0) {
+            *size = match Self::MAX_GROWTH * spread_us <= max_spread_us {
+                true => default_bytes.max((Self::MAX_GROWTH * bytes) as usize),
+                false => (bytes * max_spread_us / spread_us) as usize,
+            };
+        }
+        let count = self.0.len().max(1);
+        *sizes[..count].select_nth_unstable(count / 2).1
+    }
+
     /// The median, so that one proposer cannot delay the repair of the next blocks.
     pub fn predict_spread_us(&self, body_bytes: u32) -> u64 {
         let scale_spread = |&(bytes, spread_us): &(u64, u64)| {

@@ -5,10 +5,7 @@ use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
 use tiercert_dkg::MAX_CHUNK_BYTES;
 use tiercert_types::{Block, BlockKind, Commitments, Hash, Header};
 
-use super::{
-    proposals::SealedBlock,
-    transactions::{Selection, Transactions},
-};
+use super::{pool::Selection, proposals::SealedBlock, transactions::Transactions};
 use crate::{
     chain::Chain,
     execution::ProposedExecutions,
@@ -84,8 +81,15 @@ pub fn seal_block(
         application: proposed.counters,
         ..Commitments::new(kind, &chunks)
     };
-    let block = Block::seal_with_ids(header, metadata.encode(&commitments), selected.entries, &chunks);
-    let cut = selected.parts.map(|parts| Cut { parts, system_data: block.get_system_data() });
+    let Selection { entries, parts } = selected;
+    let cut = (!parts.is_empty()).then(|| {
+        let named_count: usize = parts.iter().map(|part| part.indices.len()).sum();
+        let inline =
+            Vec::from_iter(entries[named_count..].iter().map(|(_, transaction)| (*transaction).clone()));
+        Cut { parts, inline_entries: Block::encode_transactions(&inline), system_data: Bytes::new() }
+    });
+    let block = Block::seal_with_ids(header, metadata.encode(&commitments), entries, &chunks);
+    let cut = cut.map(|cut| Cut { system_data: block.get_system_data(), ..cut });
     SealedBlock {
         block,
         cut,

@@ -5,7 +5,7 @@ use tiercert_types::ValidatorIndex;
 use crate::{coding::MAX_STRIPE_COUNT, config::Config, overlay::roles::Roles, topology::Topology};
 
 /// The regular source of a region and its standbys.
-const CANDIDATE_COUNT: usize = 3;
+pub const CANDIDATE_COUNT: usize = 3;
 /// In a smaller region, the source is a relay too.
 const MIN_REGION_SIZE_WITH_SPARE: usize = 4;
 
@@ -50,13 +50,12 @@ pub fn list_batch_relays(
     }))
 }
 
-/// The peers to which this validator sends batches, transactions or acknowledgements while nothing fails.
-pub fn list_lane_peers(roles: &Roles, config: &Config) -> Vec<ValidatorIndex> {
+/// The validators with which this one exchanges the stripes of batches between small regions.
+pub fn list_relay_peers(roles: &Roles, config: &Config) -> Vec<ValidatorIndex> {
     let topology = &config.topology;
     let iter_relays = |region| list_batch_relays(region, 0, roles, topology).into_iter().flatten();
     let mut peers = Vec::new();
     for region in 0..topology.region_count {
-        peers.extend(iter_sources(region, roles, topology).next());
         let pairs = iter_relays(config.region).zip(iter_relays(region));
         peers.extend(pairs.filter(|(own, _)| *own == config.index).map(|(_, remote)| remote));
     }

@@ -19,7 +19,7 @@ use super::{
     forwarding::Forwarding,
     lanes::Lanes,
     offers::{Forecast, Offers},
-    pool::{Entry, Offer, PendingIds, Pool, select_entries},
+    pool::{Entry, Offer, PendingIds, Pool, Selection, select_entries},
     proposals::{Arrival, Proposals},
     region_limits::{RegionLimits, report_limit},
     usage::{BlockUsage, Usage},
@@ -29,7 +29,7 @@ use crate::{
     config::Config,
     execution::Work,
     keys::{Signer, Verifier},
-    message::{CutPart, Hop, RegionLimit},
+    message::{Hop, RegionLimit},
     overlay::{context::Context, links::Links, outbox::Outbox},
     timeouts::Timeouts,
 };
@@ -38,14 +38,6 @@ use crate::{
 const POOL_BLOCK_COUNT: usize = 8;
 /// A peer's transaction is held for this many times `inclusion_us`, which outlasts its first repetition.
 const RETENTION_FACTOR: u64 = 4;
-
-/// The transactions of a block, each with its id.
-#[derive(Default)]
-pub struct Selection<'a> {
-    pub entries: Vec<(Hash, &'a Transaction)>,
-    /// Their positions in the batches, with [`DataPath::Lanes`].
-    pub parts: Option<Vec<CutPart>>,
-}
 
 pub struct Transactions {
     config: Arc<Config>,
@@ -68,10 +60,11 @@ pub struct Transactions {
 }
 
 impl Transactions {
-    pub fn new(config: Arc<Config>, signer: Signer, verifier: Verifier) -> Self {
+    pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
+        let config = context.config.clone();
         Self {
             lanes: (config.parameters.data_path == DataPath::Lanes)
-                .then(|| Lanes::new(signer, verifier, &Timeouts::new(&config))),
+                .then(|| Lanes::new(signer, verifier, context)),
             max_work: Work::UNLIMITED,
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),
@@ -114,10 +107,9 @@ impl Transactions {
 
     /// The peers to which transactions need open connections.
     pub fn list_peers(&self, chain: &Chain, context: &Context) -> Vec<ValidatorIndex> {
-        if self.lanes.is_some() {
-            Lanes::list_peers(chain, context)
-        } else {
-            self.offers.list_peers(chain, context)
+        match &self.lanes {
+            Some(lanes) => lanes.list_peers(chain, context),
+            None => self.offers.list_peers(chain, context),
         }
     }
 
@@ -205,11 +197,10 @@ impl Transactions {
         // The last block of the memory is for clients with less than an equal part of the backlog.
         let is_heavy = backlog.client_bytes * backlog.client_count >= backlog.total_bytes;
         let max_bytes = (POOL_BLOCK_COUNT - usize::from(is_heavy)) * config.parameters.max_block_bytes;
-        let window =
-            match self.lanes.as_mut().map(|lanes| lanes.intake.compute_window_bytes(lifetime_us, context)) {
-                Some(total_bytes) => Window { total_bytes, unclaimed_bytes: usize::MAX, drained_bytes: 0 },
-                None => self.compute_window(size, lifetime_us, context),
-            };
+        let window = match &mut self.lanes {
+            Some(lanes) => lanes.intake.allowance.compute_window(size, lifetime_us, &self.claims, context),
+            None => self.compute_window(size, lifetime_us, context),
+        };
         let is_open = self.pool.get_bytes(config.index) < max_bytes
             && !chain.get_windows().is_backlog_full()
             && self.has_execution_room(backlog.client_bytes == 0);
@@ -274,7 +265,7 @@ impl Transactions {
     }
 
     fn record_usage(&mut self, block: &Block, context: &Context) {
-        if !self.usage.is_new(block.header.slot) {
+        if self.lanes.is_some() || !self.usage.is_new(block.header.slot) {
             return;
         }
         let mut usage =
@@ -324,17 +315,15 @@ impl Transactions {
         chain: &Chain,
         context: &Context,
     ) -> Selection<'_> {
-        if let Some(Lanes { store, .. }) = &self.lanes {
-            let parts = store.select_cut(
+        if let Some(lanes) = &self.lanes {
+            let max_bytes = self.config.parameters.max_block_bytes - reserved_bytes;
+            return lanes.select_transactions(
                 parent,
                 slot_time_ms,
-                self.config.parameters.max_block_bytes - reserved_bytes,
-                self.max_work,
+                (max_bytes, self.max_work),
                 chain,
                 context,
             );
-            let entries = store.resolve_parts(&parts).expect("the own cut names complete batches").collect();
-            return Selection { entries, parts: Some(parts) };
         }
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
         let eligible = self.pool.iter().filter(|(_, Entry { id, transaction, .. })| {
@@ -359,7 +348,7 @@ impl Transactions {
         entries.sort_unstable_by_key(|(entry_id, _)| *entry_id);
         Selection {
             entries: entries.into_iter().map(|(_, entry)| (entry.id, &entry.transaction)).collect(),
-            parts: None,
+            parts: Vec::new(),
         }
     }
 
@@ -375,7 +364,7 @@ impl Transactions {
         let disk_rate = &mut self.capacity.disk_rate;
         match &mut self.lanes {
             Some(lanes) if is_voting => {
-                lanes.store.send_acknowledgements(disk_rate.get_own_bytes_per_ms(), context, outbox)
+                lanes.acknowledge_batches(disk_rate.get_latest_bytes_per_ms(), context, outbox)
             }
             Some(_) => {}
             None => disk_rate.poll(is_voter, links, context, outbox),
@@ -393,7 +382,8 @@ impl Transactions {
         outbox: &mut Outbox,
     ) {
         if let Some(lanes) = &mut self.lanes {
-            return lanes.poll(&self.pool, chain, context, outbox);
+            self.claims.send_own_claim(context, outbox);
+            return lanes.poll(&self.pool, self.max_work, chain, context, outbox);
         }
         let (view, now_us, timeouts) = (chain.get_view(), context.now.monotonic_us, &context.timeouts);
         while let Some(delivery) =

@@ -25,11 +25,8 @@ pub struct BatchHeader {
     pub view: View,
     /// All transactions of earlier batches are final or expired.
     pub first_open: Sequence,
-    /// Whether a proposer must wait until a quorum has acknowledged this batch.
+    /// Whether a proposer must wait until a quorum has acknowledged this batch and the earlier ones.
     pub is_limited: bool,
-    pub needs_acknowledgement: bool,
-    /// The entry validators whose transactions still wait at the source.
-    pub waiting_entry_count: u32,
     pub layout: StripeLayout,
     /// The `via` and the `destination` of each [`Transit`](crate::Transit).
     pub transits: Vec<[u32; 2]>,
@@ -49,6 +46,20 @@ pub struct SignedBatchHeader {
     pub signature: TransportSignature,
 }
 
+impl SignedBatchHeader {
+    /// Tells the batch from one that a faulty proposer invents.
+    pub fn get_fingerprint(&self) -> u32 {
+        u32::from_be_bytes(
+            self.header
+                .layout
+                .hashes
+                .first()
+                .and_then(|hash| hash.0.first_chunk().copied())
+                .unwrap_or_default(),
+        )
+    }
+}
+
 /// As [`Message::Stripes`](crate::Message::Stripes).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BatchStripes {
@@ -59,13 +70,52 @@ pub struct BatchStripes {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneEntry {
+    pub transaction: Transaction,
+    /// The `gas_wanted` that its entry validator claims.
+    pub gas: u64,
+}
+
+/// A part of a *stream*: all that its sender holds and no final block has, in the order of each client.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Segment {
+    pub stream_id: u64,
+    /// The number of entries in the earlier segments.
+    pub offset: u64,
+    pub entries: Vec<LaneEntry>,
+}
+
+/// `validator` holds the open batches of a lane through `id`. It is unsigned, and affects only timing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acknowledgement {
+    pub validator: ValidatorIndex,
+    pub id: BatchId,
+    /// For how long its latest batches have waited for repairs, while its link was idle.
+    pub repair_wait_us: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LaneMessage {
-    /// From an entry validator to its source. If it `is_blocked`, it sends more only after the next batch.
+    /// From an entry validator to its source.
     Transactions {
-        transactions: Vec<Transaction>,
-        /// The `gas_wanted` of each. A missing one is 0.
-        gas_amounts: Vec<u64>,
-        is_blocked: bool,
+        segment: Segment,
+        needs_receipt: bool,
+    },
+    /// Repeats `needs_receipt`, and overtakes the bulk messages.
+    ReceiptRequest {
+        stream_id: u64,
+    },
+    /// From a source: this many entries of the stream have left its queue.
+    Receipt {
+        stream_id: u64,
+        taken_count: u64,
+        is_limited: bool,
+    },
+    /// To the proposer of `view`, or to a source that passes it on to that `destination`.
+    Offer {
+        segment: Segment,
+        view: View,
+        destination: Option<ValidatorIndex>,
     },
     Stripes(BatchStripes),
     /// As [`Message::StripeRequest`](crate::Message::StripeRequest).
@@ -74,16 +124,23 @@ pub enum LaneMessage {
         stripes: StripeSet,
         is_query: bool,
     },
-    /// To a source: the sender holds its open batches through this one.
-    Acknowledgement(Sequence),
-    /// From a source to the next proposers: a quorum holds its batches through this one.
-    Tip(Sequence),
+    /// To a source, in a large set through the sender's combiners.
+    Acknowledgements(Vec<Acknowledgement>),
+    /// From a source to the next proposers: a quorum holds its batches through `quorum_tip`. Those through
+    /// `limited_tip` must wait for that.
+    Tip {
+        quorum_tip: Sequence,
+        limited_tip: Sequence,
+    },
+    /// Two batches with one id.
+    Equivocation([Arc<SignedBatchHeader>; 2]),
 }
 
 /// Consecutive transactions of one batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutPart {
     pub id: BatchId,
+    pub fingerprint: u32,
     pub indices: Range<u32>,
 }
 
@@ -91,6 +148,8 @@ pub struct CutPart {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     pub parts: Vec<CutPart>,
+    /// The encoded transactions that follow those of `parts`.
+    pub inline_entries: Bytes,
     pub system_data: Bytes,
 }
 

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tiercert_consensus::REPORT_VIEW_COUNT;
-use tiercert_protocol::{Hop, Message, Proposal};
+use tiercert_protocol::{Hop, Proposal};
 use tiercert_types::{Bitmap, Block, Header, MAX_BLOCK_EXPIRY_MS, Transaction, View};
 
 use super::Adversary;
@@ -34,7 +34,8 @@ impl Adversary {
         let transactions = (0..).zip((0..transaction_count).map(build_transaction)).collect();
         let (sender, hop) =
             (self.draw_sender(), [Hop::Direct, Hop::Shard, Hop::Region][self.rng.random_range(0..3)]);
-        self.broadcast(sender, Message::Transactions { transactions, hop });
+        let message = self.build_transaction_message(transactions, hop);
+        self.broadcast(sender, message);
     }
 
     /// Proposes in one more view, up to a few after `highest_view`. Each block has a distant slot, so it is never

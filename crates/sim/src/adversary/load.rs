@@ -1,7 +1,7 @@
 //! Attempts to lower the load that correct validators serve, and to raise its cost.
 
 use rand::RngExt;
-use tiercert_protocol::{Hop, Message, Proposal};
+use tiercert_protocol::{Hop, Proposal};
 use tiercert_types::{Block, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
 
 use super::{Adversary, Injection};
@@ -63,7 +63,7 @@ impl Adversary {
         for sender in self.byzantine.repeat(2) {
             let transactions =
                 (0..count).map(|_| (0, self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms))).collect();
-            let message = Message::Transactions { transactions, hop: Hop::Direct };
+            let message = self.build_transaction_message(transactions, Hop::Direct);
             self.injections.push(Injection { sender, recipients: recipients.clone(), delay_us: 0, message });
         }
     }

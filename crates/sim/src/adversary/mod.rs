@@ -11,6 +11,7 @@ pub mod load;
 pub mod mutation;
 mod proposals;
 mod roles;
+mod sources;
 mod stripes;
 mod surveys;
 
@@ -23,6 +24,7 @@ use tiercert_protocol::{BlockId, Message, Proposal, ShareRoute};
 use tiercert_types::{Block, Certificate, Header, Height, Level, Statement, ValidatorIndex, View};
 
 use self::mutation::{generate_message, mutate_bytes};
+pub use self::sources::SourceTactic;
 use crate::{Config, MILLISECOND, SECOND, checker::Checker, config::Keys};
 
 const ATTACK_INTERVAL_US: u64 = 50 * MILLISECOND;
@@ -75,6 +77,8 @@ pub struct Tactics {
     /// Keeps the preliminary certificates among those to itself.
     pub withholds_preliminary: bool,
     pub proposals: ProposalTactic,
+    /// Acts only on a chain with lanes.
+    pub sources: SourceTactic,
     /// Forges full certificates, as the dealer of the threshold shares could.
     pub holds_group_secret: bool,
     /// Sends every validator transactions that no block may hold.
@@ -144,6 +148,10 @@ pub struct Adversary {
     collusion: collusion::Collusion,
     /// The header of the next block of [`ProposalTactic::ClaimedViews`].
     next_claim: Option<Header>,
+    /// The streams and batches that each Byzantine validator has invented, and the view of the last batch.
+    stream_count: u64,
+    batch_count: u64,
+    batch_view: View,
 }
 
 impl Adversary {
@@ -166,6 +174,9 @@ impl Adversary {
             crafted_views: BTreeSet::new(),
             collusion: Default::default(),
             next_claim: None,
+            stream_count: 0,
+            batch_count: 0,
+            batch_view: View::ZERO,
         }
     }
 
@@ -284,6 +295,9 @@ impl Adversary {
                     delays_us,
                     unreached_peers: unreached_peers.clone(),
                 })
+            }
+            Message::Lane(message) if self.tactics.sources == SourceTactic::FalseLimit => {
+                Self::claim_limit(message)
             }
             Message::ExecutionVotes { votes, .. } if self.tactics.forges_execution_votes => {
                 Interception::Replace(self.forge_execution_votes(sender, votes))
@@ -406,6 +420,7 @@ impl Adversary {
         self.attack_at_us = checker.now_us + ATTACK_INTERVAL_US;
         self.continue_flood(checker.now_us);
         self.claim_views(checker.highest_view);
+        self.send_batches(checker.highest_view, checker.now_us);
         if self.tactics.proposals == ProposalTactic::Colluding {
             self.propose_in_collusion(checker);
         }

@@ -1,12 +1,12 @@
 //! The fault schedule of a campaign. Each seed enables only some kinds, so that no kind always masks another.
 
 use rand::{RngExt, seq::SliceRandom};
-use tiercert_types::{Height, development::Faults};
+use tiercert_types::{DataPath, Height, development::Faults};
 
 use super::{Campaign, pick};
 use crate::{
-    Conditions, DiskFault, DropRule, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics,
-    Traffic, Violation,
+    Conditions, DiskFault, DropRule, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation,
+    SourceTactic, Tactics, Traffic, Violation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +80,10 @@ impl Campaign {
                 _ => Withheld,
             },
             holds_group_secret: self.rng.random_bool(0.1),
+            sources: match self.simulation.config.parameters.data_path {
+                DataPath::Lanes if self.rng.random_bool(0.3) => pick(&mut self.rng, &SourceTactic::FAULTY),
+                _ => SourceTactic::Correct,
+            },
             floods_proposers: false,
             fills_pools: self.rng.random_bool(0.1),
             attaches_forged_proofs: self.rng.random_bool(0.1),

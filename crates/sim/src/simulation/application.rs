@@ -43,6 +43,8 @@ pub(crate) struct Application {
     votes: Vec<ExecutionVote>,
     /// The instance for which an [`Event::Executed`] is scheduled.
     executing_instance_id: Option<u64>,
+    /// The time of that event. An earlier one is left from an execution that a repair has ended.
+    executed_at_us: u64,
     /// The last report, and the instance that got it.
     reported: Option<(u64, ApplicationReport)>,
 }
@@ -65,6 +67,7 @@ impl Simulation {
             execution: execution.clone(),
         });
         self.processes[process].application.votes = votes.collect();
+        self.processes[process].application.executing_instance_id = None;
         self.restart_application(process, ApplicationBehavior::default());
     }
 
@@ -118,6 +121,7 @@ impl Simulation {
                 let behavior = *behavior;
                 let vote = self.execute_next_block(process).expect("a block awaits its execution");
                 let end_us = self.now_us + behavior.compute_duration_us(vote.execution.transaction_count);
+                self.processes[process].application.executed_at_us = end_us;
                 self.schedule(end_us, process, Event::Executed);
             }
         }
@@ -128,6 +132,10 @@ impl Simulation {
     }
 
     pub(super) fn finish_execution(&mut self, process: ProcessId) {
+        let Application { executing_instance_id, executed_at_us, .. } = self.processes[process].application;
+        if executing_instance_id.is_none() || self.now_us < executed_at_us {
+            return;
+        }
         let vote = self.execute_next_block(process);
         let application = &mut self.processes[process].application;
         application.executing_instance_id = None;

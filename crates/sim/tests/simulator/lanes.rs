@@ -2,36 +2,48 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::{LaneMessage, Message};
-use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation};
-use tiercert_types::{DataPath, Parameters, development::Faults};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
+use tiercert_types::{DataPath, Level, Parameters, development::Faults};
 
-use crate::{load::*, packets::start_on_links, support::*, trials::run_trials};
+use crate::{
+    admission::build_four_regions, load::*, packets::start_on_links, slow_links::check_overload, support::*,
+    trials::run_trials,
+};
 
 const VALIDATOR_COUNT: usize = 13;
+/// At 200 transactions a second, blocks carry the first size inline, and the second needs batches.
+const PAYLOAD_SIZES: [usize; 2] = [250, 5000];
 
-fn build_lanes_config() -> Config {
-    let parameters = Parameters { data_path: DataPath::Lanes, ..Parameters::default() };
-    Config { parameters, ..Config::new(VALIDATOR_COUNT) }
+fn build_lanes_parameters() -> Parameters {
+    Parameters { data_path: DataPath::Lanes, ..Parameters::default() }
 }
 
-/// One client submits for 6 s. After 2 s, `inject_fault` gets its source.
-fn check_order(inject_fault: fn(&mut Simulation, ProcessId)) -> TestResult {
-    let mut simulation = start_cluster(build_lanes_config())?;
-    let sources = record_messages(&mut simulation, |_, message| match message {
-        Message::Lane(LaneMessage::Stripes(stripes)) => Some(stripes.batch.header.id.source.as_usize()),
-        _ => None,
+fn build_lanes_config(validator_count: usize, byzantine: &[ProcessId]) -> Config {
+    Config { parameters: build_lanes_parameters(), ..build_config(validator_count, byzantine) }
+}
+
+/// One client submits for 6 s, with each of `payload_sizes` for an equal time. After 2 s, `inject_fault` gets its source.
+fn check_order(payload_sizes: &[usize], inject_fault: fn(&mut Simulation, ProcessId)) -> TestResult {
+    const TRANSACTION_COUNT: usize = 1200;
+    let mut simulation = start_cluster(build_lanes_config(VALIDATOR_COUNT, &[]))?;
+    let sources = record_messages(&mut simulation, |sender, message| {
+        matches!(message, Message::Lane(LaneMessage::Receipt { .. })).then_some(sender)
     });
     // A working aggregator is not the regular source.
     let (entry, mut ids) = (get_diagnostics(&simulation, 0).roles.aggregators[0] as ProcessId, Vec::new());
-    for number in 0..1200 {
-        let transaction = simulation.create_transaction(250, LIFETIME_MS);
-        assert_eq!(simulation.submit(entry, &transaction), Some(Ok(())));
+    for number in 0..TRANSACTION_COUNT {
+        let payload_bytes = payload_sizes[number * payload_sizes.len() / TRANSACTION_COUNT];
+        let mut transaction = simulation.create_transaction(payload_bytes, LIFETIME_MS);
+        transaction.payload = [&number.to_be_bytes(), &transaction.payload[8..]].concat().into();
+        assert_eq!(simulation.submit(entry, &transaction), Some(Ok(())), "transaction {number}");
         ids.push(transaction.compute_id());
         simulation.run_for(5 * MILLISECOND)?;
-        if number == 400 {
-            inject_fault(&mut simulation, sources.borrow()[0]);
+        if number == TRANSACTION_COUNT / 3 {
+            let source = sources.borrow()[0];
+            inject_fault(&mut simulation, source);
         }
     }
     simulation.run_for(3 * SECOND)?;
@@ -39,7 +51,7 @@ fn check_order(inject_fault: fn(&mut Simulation, ProcessId)) -> TestResult {
         Vec::from_iter(simulation.get_chain().iter().flat_map(|block| block.transaction_ids.clone()));
     assert!(
         included == ids,
-        "the chain has {} of {} transactions, or another order",
+        "with payloads of {payload_sizes:?}, the chain has {} of {} transactions, or another order",
         included.len(),
         ids.len()
     );
@@ -47,24 +59,87 @@ fn check_order(inject_fault: fn(&mut Simulation, ProcessId)) -> TestResult {
 }
 
 #[test]
-fn transactions_of_a_client_keep_their_order() -> TestResult {
-    check_order(|_, _| {})
+fn transactions_of_a_client_keep_their_order_between_offers_and_batches() -> TestResult {
+    check_order(&[250, 2500, 8, 8, 8, 5000], |_, _| {})
 }
 
 #[test]
 fn transactions_of_a_client_keep_their_order_when_their_source_fails() -> TestResult {
-    check_order(Simulation::crash)?;
-    check_order(Simulation::pause)?;
-    check_order(|simulation, source| {
-        simulation.set_faults(source, Faults { withhold: true, ..Faults::default() })
+    PAYLOAD_SIZES.into_iter().try_for_each(|size| {
+        check_order(&[size], Simulation::crash)?;
+        check_order(&[size], Simulation::pause)?;
+        check_order(&[size], |simulation, source| {
+            simulation.set_faults(source, Faults { withhold: true, ..Faults::default() })
+        })
     })
+}
+
+#[test]
+fn transactions_of_a_client_keep_their_order_when_messages_are_reordered_and_duplicated() -> TestResult {
+    PAYLOAD_SIZES.into_iter().try_for_each(|size| {
+        check_order(&[size], |simulation, _| {
+            let conditions = &mut simulation.network.conditions;
+            (conditions.hold_probability, conditions.max_hold_us) = (0.5, 40 * MILLISECOND);
+            conditions.duplicate_probability = 0.1;
+        })
+    })
+}
+
+#[test]
+fn transactions_of_a_client_keep_their_order_when_one_message_is_lost() -> TestResult {
+    PAYLOAD_SIZES.into_iter().try_for_each(|size| {
+        check_order(&[size], |simulation, _| {
+            let is_lost = std::cell::Cell::new(false);
+            simulation.network.filter = Some(Box::new(move |message| {
+                !matches!(message, Message::Lane(LaneMessage::Transactions { .. })) || is_lost.replace(true)
+            }));
+        })
+    })
+}
+
+#[test]
+fn transactions_of_a_client_keep_their_order_across_an_epoch() -> TestResult {
+    PAYLOAD_SIZES.into_iter().try_for_each(|size| {
+        check_order(&[size], |simulation, source| {
+            simulation.start_change(&list_others(simulation, &[source]), build_lanes_parameters())
+        })
+    })
+}
+
+#[test]
+fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
+    run_trials(2, |trial| {
+        let mut run = Run::start(trial, build_lanes_config(31, &[]), Some(1000))?;
+        let senders = [Sender::new(0..31, 250_000, SMALL_BYTES)];
+        run.apply_load(&senders, 4)?;
+        run.submissions.clear();
+        let counts = record_messages(&mut run.simulation, |_, message| match message {
+            Message::Lane(LaneMessage::Offer { segment, destination: None, .. }) => {
+                Some([segment.entries.len(), 0])
+            }
+            Message::Lane(LaneMessage::Stripes(_)) => Some([0, 1]),
+            _ => None,
+        });
+        run.apply_load(&senders, 8)?;
+        run.finish_without_refusal(950)?;
+        let [offer_count, stripe_count] =
+            [0, 1].map(|index| counts.borrow().iter().map(|counts| counts[index] as u64).sum::<u64>());
+        run.trial.record_figure(
+            "offers per 100 transactions",
+            offer_count * 100 / run.submissions.len() as u64,
+            250,
+        );
+        run.trial.record_figure("messages with stripes of batches", stripe_count, 0);
+        Ok(())
+    });
 }
 
 #[test]
 fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
     run_trials(2, |trial| {
-        let policy = ExcessPolicy::Queue(Duration::from_millis(50));
-        let mut run = start_on_links(trial, build_lanes_config(), &[20; 3], Path::default(), policy)?;
+        let (config, policy) =
+            (build_lanes_config(VALIDATOR_COUNT, &[]), ExcessPolicy::Queue(Duration::from_millis(50)));
+        let mut run = start_on_links(trial, config, &[20; 3], Path::default(), policy)?;
         let senders = [Sender::new(0..VALIDATOR_COUNT, 2_500_000, MEDIUM_BYTES)];
         run.apply_load(&senders, 3)?;
         let bytes_per_second = run.apply_load(&senders, 8)?;
@@ -76,4 +151,89 @@ fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
         run.check_finality(&senders[0].entries)?;
         run.finish().map(drop)
     });
+}
+
+#[test]
+fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
+    run_trials(1, |trial| {
+        let mut run = Run::start(trial, build_lanes_config(120, &[]), Some(1000))?;
+        let relaying = record_messages(&mut run.simulation, |sender, message| match message {
+            Message::Lane(LaneMessage::Acknowledgements(all))
+                if all.iter().any(|one| one.validator != to_index(sender)) =>
+            {
+                Some(sender)
+            }
+            _ => None,
+        });
+        run.apply_load(&[Sender::new(0..120, 2_600_000, MEDIUM_BYTES)], 4)?;
+        let combiners = std::collections::BTreeSet::from_iter(relaying.take());
+        assert!((6..=18).contains(&combiners.len()), "{combiners:?} pass on acknowledgements for 6 shards");
+        run.check_finality(&Vec::from_iter(0..120))?;
+        run.finish_without_refusal(1500)
+    });
+}
+
+/// The load is 1.2 times the links of one region, which no quorum needs.
+#[test]
+fn slow_region_keeps_up_under_a_cap_on_the_rate_of_the_chain() {
+    let mut config = build_four_regions(16);
+    config.parameters =
+        Parameters { data_path: DataPath::Lanes, max_block_bytes: 192 << 10, ..config.parameters };
+    check_overload(config, &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
+}
+
+/// f validators use `tactic`, among them the regular source of a region.
+fn check_faulty_sources(tactic: SourceTactic, max_missed_slot_count: u64, max_refused_percent: u64) {
+    for bytes_per_second in [100_000, 1_000_000] {
+        run_trials(2, |trial| {
+            let config = Config { seed: trial.rng.random(), ..build_lanes_config(VALIDATOR_COUNT, &[]) };
+            let mut simulation = start_cluster(config)?;
+            let sources = record_messages(&mut simulation, |sender, message| {
+                matches!(message, Message::Lane(LaneMessage::Receipt { .. })).then_some(sender)
+            });
+            simulation.require_inclusion(&list_others(&simulation, &[]))?;
+            let mut byzantine = vec![sources.borrow()[0]];
+            byzantine.extend(trial.select(list_others(&simulation, &byzantine), 3));
+
+            let mut run = Run::start(trial, build_lanes_config(VALIDATOR_COUNT, &byzantine), Some(1000))?;
+            run.simulation.set_tactics(Tactics { sources: tactic, ..Tactics::default() });
+            let senders =
+                [Sender::new(list_others(&run.simulation, &byzantine), bytes_per_second, 2000..=3000)];
+            run.apply_load(&senders, 20)?;
+            let rounds =
+                measure_past_rounds(&mut run.simulation, &senders[0].entries, Level::Full, run.start_us)?;
+            run.trial.record_figure(
+                "missed slots of 40",
+                rounds.missed_slot_count as u64,
+                max_missed_slot_count,
+            );
+            run.simulation.set_tactics(Tactics::default());
+            let outcome = run.finish()?.remove(0);
+            let refused_percent = (100 * outcome.refused_count).div_ceil(run.submissions.len() as u64);
+            run.trial.record_figure("percent refused", refused_percent, max_refused_percent);
+            run.trial.record_figure("transaction p99 in ms", outcome.get_p99_ms(), 7000);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn sources_that_sign_two_batches_cost_few_slots() {
+    check_faulty_sources(SourceTactic::Equivocation, 4, 0);
+}
+
+/// Their entry validators take the lane for limited, and so refuse transactions until they leave it.
+#[test]
+fn sources_that_serve_only_proposers_and_report_false_tips_cost_few_slots() {
+    check_faulty_sources(SourceTactic::FalseTips, 12, 15);
+}
+
+#[test]
+fn sources_that_flood_their_lanes_cost_few_slots() {
+    check_faulty_sources(SourceTactic::Flooding, 4, 0);
+}
+
+#[test]
+fn sources_that_claim_a_limit_and_pass_nothing_on_are_replaced() {
+    check_faulty_sources(SourceTactic::FalseLimit, 0, 0);
 }

@@ -66,7 +66,7 @@ fn run_overload(
     Ok(unready_count)
 }
 
-fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
+pub fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
     run_trials(get_seed_count() / 2, |trial| run_overload(trial, config.clone(), mbit_s, &sender).map(drop));
 }
 

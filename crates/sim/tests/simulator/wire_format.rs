@@ -5,10 +5,11 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 use tiercert_crypto::{CheckedShare, Share};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{
-    AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockId, BlockParts, Condition, EvidenceRequest, Fact,
-    FullProof, Hop, LaneMessage, MergeRequest, Message, NoncePath, Progress, Proposal, QueryReason,
-    RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope, ShareRoute, SignedBatchHeader,
-    SignedEvidence, SignedExecution, StripeLayout, SurveyOptions, SurveyStep, Transit,
+    Acknowledgement, AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockId, BlockParts, Condition,
+    EvidenceRequest, Fact, FullProof, Hop, LaneEntry, LaneMessage, MergeRequest, Message, NoncePath,
+    Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope,
+    Segment, ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, StripeLayout, SurveyOptions,
+    SurveyStep, Transit,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, Execution, ExecutionVote, FullCertificate,
@@ -18,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "040b14085ac255975e7a235e2fbc451c686cb8e6ff685bc4097d6d06aeeb7c61"),
+    (5, "a97fb32d2ac69af850d63ac19dbbe8bd49786c3588a660b151bcc32cba2d6f54"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -53,27 +54,27 @@ fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep
 }
 
 /// Fields of one type have different values, so that their order matters.
-fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 5] {
+fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 9] {
     let id = BatchId { source: ValidatorIndex(1), sequence: 2 };
     let header = BatchHeader {
         id,
         view: View(3),
         first_open: 4,
         is_limited: true,
-        needs_acknowledgement: false,
-        waiting_entry_count: 5,
         layout: StripeLayout::new(b"batch", 1, &["batch".into()]),
         transits: vec![[6, 7]],
         absent: Some(Bitmap::full(5)),
     };
     let (batch, stripes) =
         (Arc::new(SignedBatchHeader { header, signature: ByteArray([8; _]) }), [0].into_iter().collect());
+    let entries = vec![LaneEntry { transaction: transaction.clone(), gas: 11 }];
+    let (segment, validator) = (Segment { stream_id: 12, offset: 13, entries }, ValidatorIndex(14));
     [
-        LaneMessage::Transactions {
-            transactions: vec![transaction.clone()],
-            gas_amounts: vec![3],
-            is_blocked: true,
-        },
+        LaneMessage::Transactions { segment: segment.clone(), needs_receipt: true },
+        LaneMessage::ReceiptRequest { stream_id: 15 },
+        LaneMessage::Receipt { stream_id: 16, taken_count: 17, is_limited: true },
+        LaneMessage::Offer { segment, view: View(18), destination: Some(validator) },
+        LaneMessage::Equivocation([batch.clone(), batch.clone()]),
         LaneMessage::Stripes(BatchStripes {
             batch,
             stripes: vec![(0, "batch".into())],
@@ -81,8 +82,8 @@ fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 5] {
             is_repair: true,
         }),
         LaneMessage::StripeRequest { id, stripes, is_query: true },
-        LaneMessage::Acknowledgement(9),
-        LaneMessage::Tip(10),
+        LaneMessage::Acknowledgements(vec![Acknowledgement { validator, id, repair_wait_us: 9 }]),
+        LaneMessage::Tip { quorum_tip: 10, limited_tip: 19 },
     ]
 }
 

@@ -43,10 +43,6 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
         self.flows.get(&flow).map_or(0, |state| state.bytes)
     }
 
-    pub fn count_flows(&self) -> usize {
-        self.flows.len()
-    }
-
     /// `size` must not be 0.
     pub fn push(&mut self, flow: Flow, size: usize, value: T) {
         let state = self.flows.entry(flow).or_default();
@@ -57,6 +53,10 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
+        self.pop_with_flow().map(|(_, value)| value)
+    }
+
+    pub fn pop_with_flow(&mut self) -> Option<(Flow, T)> {
         let ((start_time, _), Item { flow, size, value }) = self.items.pop_first()?;
         (self.virtual_time, self.total_bytes) = (start_time, self.total_bytes - size);
         let state = self.flows.get_mut(&flow).expect("a flow with an item has a state");
@@ -64,7 +64,7 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
         if state.bytes == 0 {
             self.flows.remove(&flow);
         }
-        Some(value)
+        Some((flow, value))
     }
 }
 
@@ -79,6 +79,6 @@ mod tests {
         assert_eq!([queue.pop(), queue.pop()], [Some(0), Some(1)]);
         (10..15).for_each(|number| queue.push('b', 100, number));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [10, 11, 2, 12, 13, 3, 14, 4]);
-        assert_eq!((queue.get_total_bytes(), queue.count_flows()), (0, 0));
+        assert_eq!((queue.get_total_bytes(), queue.flows.len()), (0, 0));
     }
 }

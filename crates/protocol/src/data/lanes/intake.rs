@@ -1,116 +1,88 @@
-//! As an entry validator, sends the transactions of clients to one source, and admits as many as that takes.
-//!
-//! After a change of the source, all that is not final is sent again from the start. So every lane has a client's
-//! transactions in their order and without a gap, and any merge of prefixes of the lanes keeps that order.
+//! As an entry validator, streams the transactions of clients to one source, as fast as that takes them.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 
-use tiercert_types::{Hash, IdHasher, ValidatorIndex};
+use tiercert_types::{Block, ValidatorIndex};
 
 use super::{
-    closing::MAX_BATCH_WAIT_US,
+    allowance::Allowance,
+    failover::{FailedSources, LaneState, Progress},
     fair_queue::FairQueue,
-    payload::collect_gas_amounts,
+    offers::Offers,
     recent_bytes::RecentBytes,
-    source::FULL_BATCH_BYTES,
-    store::{Batch, Store},
+    store::Store,
+    stream::StreamSender,
+    window::LIMITED_US,
 };
 use crate::{
+    chain::Chain,
     data::{
-        batching::{MAX_INTERVAL_US, MAX_MESSAGE_BYTES, MIN_INTERVAL_US},
+        batching::{MAX_INTERVAL_US, MIN_INTERVAL_US},
         pool::{Entry, EntryId, Pool},
-        sources::iter_sources,
     },
-    message::{LaneMessage, Message},
-    overlay::{context::Context, outbox::Outbox},
-    timeouts::{FAILURE_US, Timeouts},
+    message::{LaneEntry, LaneMessage, Message},
+    overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
 };
 
-/// Under overload, an accepted transaction is final after about this time, or twice `inclusion_us` if that is longer.
-const BACKLOG_US: u64 = 2_500_000;
-/// That wait is at most this fraction of the transaction's lifetime.
-const LIFETIME_DIVISOR: u64 = 3;
-/// What the entry validators of a lane accept together before its rate is known.
-const BURST_BYTES: usize = 3_300_000;
-/// While transactions wait at the source, that is at most this multiple of the lane's bytes in `MAX_BATCH_WAIT_US`.
-const BURST_RATE_FACTOR: usize = 8;
-/// The least window for what has been sent and is in no batch.
-const MIN_SENT_BYTES: usize = 16 << 10;
-/// While the lane is limited, the clock of the timeouts runs this many times slower.
-const LIMITED_SLOWDOWN: u64 = 8;
+/// The entry validators of a region may have this much at their source, and what that took in `WINDOW_US`.
+const MIN_WINDOW_BYTES: usize = 96 << 10;
+const WINDOW_US: u64 = 300_000;
+/// While transactions flow, receipts are this far apart at most. They show a frozen source long before the blocks do.
+const RECEIPT_INTERVAL_US: u64 = 250_000;
+/// The time between two messages near a slot.
+const CLOSING_INTERVAL_US: u64 = 10_000;
+/// What an entry validator offers to a proposer itself, which no source can prevent. A larger backlog is costly to resend.
+const HEDGE_BYTES: usize = 64 << 10;
+/// In a large set it does so after this many failed sources, since faulty proposers could make all connect to the next.
+const LARGE_SET_FAILURE_COUNT: usize = 2;
 
-/// Transactions that await the same step, in the order in which a correct source takes it.
+/// The stream to the present source.
 #[derive(Default)]
-struct Stage {
-    entries: VecDeque<(EntryId, usize)>,
-    total_bytes: usize,
-    /// For how long the first entry has been the first.
-    waited_us: u64,
-}
-
-impl Stage {
-    fn push(&mut self, entry_id: EntryId, size: usize) {
-        self.waited_us *= u64::from(!self.entries.is_empty());
-        self.entries.push_back((entry_id, size));
-        self.total_bytes += size;
-    }
-
-    fn pop_if(&mut self, is_finished: impl Fn(EntryId) -> bool) -> Option<(EntryId, usize)> {
-        let (entry_id, size) = self.entries.pop_front_if(|(entry_id, _)| is_finished(*entry_id))?;
-        (self.total_bytes, self.waited_us) = (self.total_bytes - size, 0);
-        Some((entry_id, size))
-    }
+struct Stream {
+    sender: StreamSender,
+    /// By client.
+    unsent: FairQueue<u64, EntryId>,
+    /// The sizes of the entries that the source has not taken, and their sum.
+    untaken_sizes: VecDeque<usize>,
+    untaken_bytes: usize,
+    taken_count: u64,
+    progress: Progress,
+    /// Monotonic times.
+    send_at_us: u64,
+    receipt_at_us: u64,
+    limited_until_us: u64,
 }
 
 pub struct Intake {
+    pub allowance: Allowance,
     source: Option<ValidatorIndex>,
-    /// The sources that have timed out, each with the monotonic time until which it is avoided. The latest is last.
-    failed_sources: Vec<(ValidatorIndex, u64)>,
-    /// By client.
-    unsent: FairQueue<u64, EntryId>,
-    /// These await a batch, and then finality.
-    sent: Stage,
-    batched: Stage,
-    unbatched_ids: HashSet<Hash, IdHasher>,
-    send_at_us: u64,
-    /// This validator's bytes in the latest batches, and all bytes of the lane, each over two horizons.
-    flow_bytes: RecentBytes,
-    backlog_bytes: RecentBytes,
-    lane_bytes: RecentBytes,
-    latest_lane_bytes: RecentBytes,
-    limited_since_us: Option<u64>,
-    waiting_entry_count: usize,
-    /// The monotonic times of the last batch of the lane, of the last pass and of the last final block.
-    batch_at_us: u64,
-    polled_at_us: u64,
-    pub final_at_us: u64,
+    failed_sources: FailedSources,
+    stream: Stream,
+    taken_bytes: RecentBytes,
+    hedges: Offers,
+    /// While this entry or an earlier one is not final, this validator offers its transactions itself.
+    last_hedged_id: EntryId,
+}
+
+fn build_lane_entry(entry: &Entry) -> LaneEntry {
+    LaneEntry { transaction: entry.transaction.clone(), gas: entry.gas_wanted }
+}
+
+/// The time until the next message. It shrinks as the moment nears at which a source must reach the farthest proposer.
+fn compute_interval_us(context: &Context) -> u64 {
+    let (slots, timeouts, now) = (&context.config.slots, &context.timeouts, context.get_cluster_time());
+    let remaining_us = -now.get_age_us(slots.get_time_ms(slots.get_slot_at(now.wall_us / 1000) + 1)) as u64;
+    (remaining_us.saturating_sub(timeouts.delay_us) / 2).clamp(CLOSING_INTERVAL_US, MAX_INTERVAL_US)
 }
 
 impl Intake {
-    pub fn new(timeouts: &Timeouts) -> Self {
-        let backlog_us = BACKLOG_US.max(timeouts.inclusion_us * 3 / 2);
-        Self {
-            source: None,
-            failed_sources: Vec::new(),
-            unsent: FairQueue::default(),
-            sent: Stage::default(),
-            batched: Stage::default(),
-            unbatched_ids: HashSet::default(),
-            send_at_us: 0,
-            flow_bytes: RecentBytes::new(MAX_BATCH_WAIT_US),
-            backlog_bytes: RecentBytes::new(backlog_us),
-            lane_bytes: RecentBytes::new(backlog_us),
-            latest_lane_bytes: RecentBytes::new(MAX_BATCH_WAIT_US),
-            limited_since_us: None,
-            waiting_entry_count: 0,
-            batch_at_us: 0,
-            polled_at_us: 0,
-            final_at_us: 0,
-        }
+    pub fn new(hedges: Offers) -> Self {
+        let (allowance, source, failed_sources, stream, taken_bytes, last_hedged_id) = Default::default();
+        Self { allowance, source, failed_sources, stream, taken_bytes, hedges, last_hedged_id }
     }
 
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry) {
-        self.unsent.push(entry.flow, entry.transaction.get_encoded_size(), entry_id);
+        self.stream.unsent.push(entry.flow, entry.transaction.get_encoded_size(), entry_id);
     }
 
     pub fn get_source(&self) -> Option<ValidatorIndex> {
@@ -118,151 +90,145 @@ impl Intake {
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+        !self.stream.unsent.is_empty()
     }
 
-    /// The backlog up to which a transaction with `lifetime_us` is accepted: what the lane has lately taken from this
-    /// validator, or an equal part of all that it took.
-    pub fn compute_window_bytes(&mut self, lifetime_us: u64, context: &Context) -> usize {
-        let (config, now_us) = (&context.config, context.now.monotonic_us);
-        let equal_bytes = self.lane_bytes.sum_bytes(now_us) / config.topology.regions[config.region].len();
-        let measured_bytes = self.backlog_bytes.sum_bytes(now_us).max(equal_bytes) as u64;
-        let horizon_us = self.backlog_bytes.horizon_us;
-        let is_overloaded = self.limited_since_us.is_some_and(|since_us| since_us + BACKLOG_US <= now_us);
-        let block_count =
-            (lifetime_us / LIFETIME_DIVISOR / context.timeouts.block_interval_us).max(1) as usize;
-        let burst_bytes =
-            BURST_BYTES.min(block_count * config.parameters.max_block_bytes / config.topology.region_count);
-        let min_bytes = match self.waiting_entry_count {
-            _ if is_overloaded => 0,
-            0 => burst_bytes,
-            entry_count => {
-                burst_bytes.min(BURST_RATE_FACTOR * self.latest_lane_bytes.sum_bytes(now_us)) / entry_count
-            }
-        };
-        min_bytes.max((measured_bytes * horizon_us.min(lifetime_us / LIFETIME_DIVISOR) / horizon_us) as usize)
+    pub fn record_final(&mut self, block: &Block, store: &Store, context: &Context) {
+        let config = &context.config;
+        let is_full = 2 * block.body.len() > config.parameters.max_block_bytes
+            || 2 * block.transaction_ids.len() > config.get_max_transaction_count()
+            || self.source.and_then(|source| store.get_lane(source)).is_some_and(|lane| lane.is_backlogged);
+        self.stream.progress.record_final(block, is_full, context);
     }
 
-    /// Takes each `batch` that has become complete.
-    pub fn record_batch(&mut self, batch: &Batch, context: &Context) {
-        let (header, now_us) = (&batch.signed.header, context.now.monotonic_us);
-        if self.source != Some(header.id.source) {
-            return;
-        }
-        self.limited_since_us = self.limited_since_us.or(Some(now_us)).filter(|_| header.is_limited);
-        (self.waiting_entry_count, self.batch_at_us) = (header.waiting_entry_count as usize, now_us);
-        self.lane_bytes.add_bytes(header.layout.body_bytes as usize, now_us);
-        self.latest_lane_bytes.add_bytes(header.layout.body_bytes as usize, now_us);
-        let own = batch.transactions.iter().flatten().filter(|(id, _)| self.unbatched_ids.remove(id));
-        let own_bytes = own.map(|(_, transaction)| transaction.get_encoded_size()).sum();
-        self.flow_bytes.add_bytes(own_bytes, now_us);
-        self.backlog_bytes.add_bytes(own_bytes, now_us);
-    }
-
-    /// Returns whether the oldest transaction of a stage is overdue. No time counts while the chain is halted.
-    fn advance_stages(&mut self, pool: &Pool, context: &Context) -> bool {
-        let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
-        let halted_at_us = self.final_at_us + timeouts.get_overdue_us();
-        let elapsed_us =
-            now_us.min(halted_at_us).saturating_sub(std::mem::replace(&mut self.polled_at_us, now_us));
-        for stage in [&mut self.sent, &mut self.batched] {
-            stage.waited_us +=
-                elapsed_us / if self.limited_since_us.is_some() { LIMITED_SLOWDOWN } else { 1 };
-        }
-        let is_batched =
-            |entry_id| pool.get_entry(entry_id).is_none_or(|entry| !self.unbatched_ids.contains(&entry.id));
-        while let Some((entry_id, size)) = self.sent.pop_if(is_batched) {
-            self.batched.push(entry_id, size);
-        }
-        while self.batched.pop_if(|entry_id| pool.get_entry(entry_id).is_none()).is_some() {}
-        if self.unbatched_ids.len() > self.sent.entries.len() {
-            self.unbatched_ids.retain(|id| pool.is_local(id));
-        }
-        if !pool.has_local_entries() && self.batch_at_us + timeouts.inclusion_us <= now_us {
-            (self.limited_since_us, self.waiting_entry_count) = (None, 0);
-        }
-        let is_overdue = |stage: &Stage, timeout_us| {
-            !stage.entries.is_empty()
-                && stage.waited_us >= timeout_us * (2 + self.failed_sources.len() as u64) / 2
-        };
-        is_overdue(&self.sent, MAX_BATCH_WAIT_US + timeouts.delay_us + timeouts.hedge_us)
-            || is_overdue(&self.batched, timeouts.inclusion_us + timeouts.view_us)
-    }
-
-    /// Prefers the sources of this region, and among failed ones that which failed first.
-    fn select_source(&self, store: &Store, context: &Context) -> ValidatorIndex {
-        let (roles, topology) = (context.get_current_roles(), &context.config.topology);
-        let regions =
-            (0..topology.region_count).map(|offset| (context.config.region + offset) % topology.region_count);
-        let get_penalty = |&source: &ValidatorIndex| {
-            let failure_rank = self.failed_sources.iter().rposition(|(failed, _)| *failed == source);
-            // On congested links many peers seem silent, and each change of the source sends the backlog again.
-            let is_avoided = if self.source == Some(source) {
-                context.failures.is_unreachable(source)
-            } else {
-                context.failures.is_avoided(source)
-            };
-            (failure_rank, is_avoided || store.has_withheld(source))
-        };
-        let sources = regions.flat_map(|region| iter_sources(region, &roles, topology));
-        sources.min_by_key(get_penalty).expect("each region has a source")
-    }
-
-    /// Changes the source if it has failed, and returns the present one.
-    pub fn update_source(&mut self, pool: &Pool, store: &Store, context: &Context) -> ValidatorIndex {
-        self.failed_sources.retain(|(_, until_us)| context.now.monotonic_us < *until_us);
-        if self.advance_stages(pool, context) {
-            self.failed_sources
-                .extend(self.source.take().map(|source| (source, context.get_deadline_us(FAILURE_US))));
-        }
-        let source = self.select_source(store, context);
-        if self.source.replace(source) != Some(source) {
-            (self.unsent, self.sent, self.batched, self.unbatched_ids) = Default::default();
-            pool.iter().for_each(|(entry_id, entry)| self.add_entry(entry_id, entry));
-        }
-        source
-    }
-
-    /// Sends what the window allows. The messages become more frequent as the closing time of `source` nears.
-    pub fn send_due(
+    /// Returns whether a pass is needed.
+    pub fn handle_receipt(
         &mut self,
-        source: ValidatorIndex,
-        find_closing_time_us: impl FnOnce() -> u64,
+        (sender, stream_id): (ValidatorIndex, u64),
+        taken_count: u64,
+        is_limited: bool,
+        context: &Context,
+    ) -> bool {
+        let stream = &mut self.stream;
+        if (self.source, stream.sender.stream_id) != (Some(sender), stream_id) {
+            return false;
+        }
+        let new_count = taken_count.saturating_sub(stream.taken_count).min(stream.untaken_sizes.len() as u64);
+        let new_bytes = stream.untaken_sizes.drain(..new_count as usize).sum();
+        stream.untaken_bytes -= new_bytes;
+        stream.taken_count += new_count;
+        stream.receipt_at_us = context.now.monotonic_us;
+        stream.progress.record_receipt();
+        if is_limited {
+            stream.limited_until_us = context.get_deadline_us(LIMITED_US);
+        }
+        self.taken_bytes.add_bytes(new_bytes, WINDOW_US, context);
+        self.allowance.record_own_bytes(new_bytes, context);
+        self.has_unsent()
+    }
+
+    fn get_lane_state(&self, store: &Store, context: &Context) -> LaneState {
+        let is_limit_claimed = context.now.monotonic_us < self.stream.limited_until_us;
+        match self.source.and_then(|source| store.get_lane(source)) {
+            Some(lane) if lane.is_limited(context) || lane.has_open_limited_batch() => LaneState::Limited,
+            Some(lane) if lane.has_open_batch() && is_limit_claimed => LaneState::Limited,
+            Some(lane) if lane.has_open_batch() => LaneState::Batching,
+            _ if is_limit_claimed && store.has_limited_lane(context) => LaneState::Batching,
+            _ => LaneState::Offering,
+        }
+    }
+
+    /// Leaves a source that has failed, and starts to hedge.
+    fn check_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
+        let (state, Some(source)) = (self.get_lane_state(store, context), self.source) else { return };
+        self.allowance.update_burst(state == LaneState::Limited, context);
+        let Stream { progress, sender, .. } = &mut self.stream;
+        progress.remove_final_entries(pool);
+
+        let has_failed = progress.has_stalled(state, self.failed_sources.count(), store, context)
+            || progress.poll_silence((source, sender), store, context, outbox);
+        let needs_hedge =
+            has_failed || (state == LaneState::Offering && progress.poll_hedge(context, outbox));
+        if has_failed {
+            self.failed_sources.insert(source, context);
+            self.source = None;
+        }
+        if needs_hedge
+            && (context.config.validator_count < LARGE_SET_SIZE
+                || self.failed_sources.count() >= LARGE_SET_FAILURE_COUNT)
+        {
+            self.last_hedged_id = pool.get_last_entry_id();
+        }
+    }
+
+    pub fn poll(
+        &mut self,
         pool: &Pool,
+        store: &Store,
+        chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (config, now_us) = (&context.config, context.now.monotonic_us);
-        if !self.sent.entries.is_empty() {
-            outbox.timers.start(context.timeouts.hedge_us);
+        self.check_source(pool, store, context, outbox);
+        let has_backlog = pool.get_bytes(context.config.index) > HEDGE_BYTES;
+        let source = self.failed_sources.select_source(self.source, has_backlog, store, context);
+        if self.source.replace(source) != Some(source) {
+            // The wall clock orders the streams of a restarted validator after its earlier ones.
+            let stream_id = context.now.wall_us.max(self.stream.sender.stream_id + 1);
+            self.stream = Stream { sender: StreamSender::new(stream_id), ..Stream::default() };
+            pool.iter().for_each(|(entry_id, entry)| self.add_entry(entry_id, entry));
         }
-        let equal_bytes = 2 * FULL_BATCH_BYTES / config.topology.regions[config.region].len();
-        let window_bytes = equal_bytes.max(MIN_SENT_BYTES) + self.flow_bytes.sum_bytes(now_us);
-        let can_send = |intake: &Self| intake.has_unsent() && intake.sent.total_bytes < window_bytes;
-        if !can_send(self) || !outbox.timers.poll(self.send_at_us) {
+        self.send_due(source, pool, context, outbox);
+        if pool.iter().next().is_some_and(|(entry_id, _)| entry_id <= self.last_hedged_id) {
+            let iter_from = |first_id| {
+                let entries = pool.iter().skip_while(move |(entry_id, _)| *entry_id < first_id);
+                entries.map(|(entry_id, entry)| (entry_id, build_lane_entry(entry)))
+            };
+            self.hedges.send_due(iter_from, HEDGE_BYTES, chain, context, outbox);
+        }
+    }
+
+    fn send_due(&mut self, source: ValidatorIndex, pool: &Pool, context: &Context, outbox: &mut Outbox) {
+        let (config, stream) = (&context.config, &mut self.stream);
+        if stream.unsent.is_empty() || !outbox.timers.poll(stream.send_at_us) {
             return;
         }
-        while can_send(self) {
-            let (mut entries, end_bytes) = (Vec::new(), self.sent.total_bytes + MAX_MESSAGE_BYTES);
-            while can_send(self)
-                && self.sent.total_bytes < end_bytes
-                && let Some(entry_id) = self.unsent.pop()
-            {
-                if let Some(entry) = pool.get_entry(entry_id) {
-                    self.sent.push(entry_id, entry.transaction.get_encoded_size());
-                    self.unbatched_ids.insert(entry.id);
-                    entries.push(entry);
-                }
+        let min_bytes = MIN_WINDOW_BYTES.min(config.parameters.max_block_bytes);
+        let window_bytes = min_bytes / config.topology.regions[config.region].len()
+            + 1
+            + self.taken_bytes.sum_bytes(context);
+        let mut entries = Vec::new();
+        while stream.untaken_bytes < window_bytes
+            && let Some(entry_id) = stream.unsent.pop()
+        {
+            if let Some(entry) = pool.get_entry(entry_id) {
+                stream.untaken_sizes.push_back(entry.transaction.get_encoded_size());
+                stream.untaken_bytes += entry.transaction.get_encoded_size();
+                stream.progress.record_sent(entry_id, context);
+                entries.push(build_lane_entry(entry));
             }
-            let is_blocked = self.has_unsent() && !can_send(self);
-            let transactions = entries.iter().map(|entry| entry.transaction.clone()).collect();
-            let gas_amounts = collect_gas_amounts(entries.iter().map(|entry| entry.gas_wanted));
-            outbox.send(
-                [source],
-                Message::Lane(LaneMessage::Transactions { transactions, gas_amounts, is_blocked }),
-            );
         }
-        self.send_at_us =
-            now_us + ((find_closing_time_us() - now_us) / 2).clamp(MIN_INTERVAL_US, MAX_INTERVAL_US);
+        let receipt_due_at_us = stream.receipt_at_us + RECEIPT_INTERVAL_US;
+        if entries.is_empty() {
+            // The window is full, and the source may have failed since its last receipt.
+            if !stream.progress.is_receipt_expected() && outbox.timers.poll(receipt_due_at_us) {
+                stream.progress.expect_receipt(context);
+                outbox.timers.start(0);
+            }
+            return;
+        }
+        let needs_receipt = 2 * stream.untaken_bytes >= window_bytes
+            || (receipt_due_at_us <= context.now.monotonic_us && !stream.progress.is_receipt_expected());
+        if needs_receipt {
+            stream.progress.expect_receipt(context);
+        }
+        let mut segments = stream.sender.build_segments(entries.into_iter()).into_iter().peekable();
+        while let Some(segment) = segments.next() {
+            let needs_receipt = needs_receipt && segments.peek().is_none();
+            outbox.send([source], Message::Lane(LaneMessage::Transactions { segment, needs_receipt }));
+        }
+        let interval_us =
+            if stream.unsent.is_empty() { compute_interval_us(context) } else { MIN_INTERVAL_US };
+        stream.send_at_us = context.get_deadline_us(interval_us);
     }
 }

@@ -1,184 +1,135 @@
-//! [`DataPath::Lanes`](tiercert_types::DataPath::Lanes): transactions spread in batches ahead of their block.
+//! [`DataPath::Lanes`](tiercert_types::DataPath::Lanes): one source in each region orders its transactions.
 //!
 //! ```text
-//! entry validator -> the source of its region -> a batch, as stripes -> every validator -> acknowledgement -> source
+//! entry validator -> source -> offer -> the next proposer, whose block carries it inline        (a small load)
+//! entry validator -> source -> batch, as stripes -> every validator -> acknowledgement -> source (a larger one)
 //! proposer -> a cut, which names parts of batches -> every validator builds the block
 //! ```
 //!
 //! A *lane* is the sequence of one source's batches. Nothing here affects safety: a block is validated, stored and
 //! fetched as if its body had arrived whole.
 
+mod acknowledger;
+mod allowance;
 mod closing;
+mod cuts;
+mod failover;
 mod fair_queue;
+mod inbox;
 mod intake;
+mod messages;
+mod offers;
 mod payload;
+mod publisher;
+mod queue;
 mod recent_bytes;
-mod repair_delay;
+mod recent_delay;
+mod selection;
 mod source;
 mod store;
+mod stream;
+mod window;
 
-use tiercert_types::{Block, MAX_PAYLOAD_BYTES, ValidatorIndex};
+use std::collections::BTreeSet;
+
+use tiercert_consensus::is_includable;
+use tiercert_types::{Block, ValidatorIndex};
 
 use self::{
-    closing::find_closing_time_us,
+    acknowledger::{Acknowledger, list_combiners, uses_combiners},
+    cuts::Cuts,
+    inbox::Inbox,
     intake::Intake,
-    source::{FULL_BATCH_BYTES, INFORMED_VIEW_COUNT, MAX_BATCH_BYTES, Source},
+    offers::Offers,
+    publisher::{INFORMED_VIEW_COUNT, Publisher},
+    selection::{BlockLimits, Candidate, Feed, select_transactions},
+    source::{InlineLimits, Source},
     store::{Lane, Store},
 };
 use super::{
-    pool::Pool,
+    pool::{PendingIds, Pool, Selection},
     proposals::Proposals,
-    sources::{is_source, list_lane_peers},
+    sources::{is_source, iter_sources, list_relay_peers},
 };
 use crate::{
-    chain::{Chain, VIEW_WINDOW},
+    chain::Chain,
     execution::Work,
     keys::{Signer, Verifier},
-    message::{BatchHeader, BatchStripes, LaneMessage},
     overlay::{context::Context, outbox::Outbox},
-    timeouts::Timeouts,
 };
 
-/// An older batch is ignored, so that a former source cannot continue its lane.
-const MAX_BATCH_AGE_VIEWS: u64 = 32;
+/// What a block carries inline while no block has shown the speed of the links. Those of 10 Mbit/s carry it in a slot.
+const INITIAL_INLINE_BYTES: usize = 100 << 10;
+/// That size stays within these bounds. It has the least while a lane is limited, since the block queues behind batches.
+const MIN_INLINE_BYTES: usize = 8 << 10;
+const MAX_INLINE_BYTES: usize = 512 << 10;
 
 pub struct Lanes {
     pub intake: Intake,
-    pub store: Store,
     /// Whether a message since the last pass needs another.
     pub needs_pass: bool,
     source: Source,
-    signer: Signer,
+    store: Store,
+    acknowledger: Acknowledger,
+    inbox: Inbox,
+    cuts: Cuts,
+    /// The size of a body whose stripes reach this validator nearly at once.
+    prompt_body_bytes: usize,
     verifier: Verifier,
 }
 
-fn is_well_formed(BatchStripes { batch, stripes, announced, .. }: &BatchStripes, context: &Context) -> bool {
-    let (BatchHeader { id, first_open, layout, transits, absent, .. }, config) =
-        (&batch.header, &context.config);
-    id.source.as_usize() < config.validator_count
-        && (*first_open..u64::MAX).contains(&id.sequence)
-        && layout.is_well_formed()
-        && layout.body_bytes as usize <= MAX_BATCH_BYTES + 2 * MAX_PAYLOAD_BYTES
-        && stripes.is_sorted_by(|first, second| first.0 < second.0)
-        && announced
-            .iter()
-            .chain(stripes.iter().map(|stripe| stripe.0.into()))
-            .all(|index| index < layout.hashes.len())
-        && transits.len() <= config.topology.region_count
-        && transits.as_flattened().iter().all(|&region| (region as usize) < config.topology.region_count)
-        && absent.as_ref().is_none_or(|absent| absent.is_valid_for(config.validator_count))
+/// Lowers what the application allows for one block to what is valid.
+fn limit_work(max_work: Work, context: &Context) -> Work {
+    let transaction_count = max_work.transaction_count.min(context.config.get_max_transaction_count() as u64);
+    Work { transaction_count, ..max_work }
 }
 
 impl Lanes {
-    pub fn new(signer: Signer, verifier: Verifier, timeouts: &Timeouts) -> Self {
+    pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
         Self {
-            intake: Intake::new(timeouts),
-            store: Store::default(),
+            intake: Intake::new(Offers::new(context.create_rng(1))),
             needs_pass: false,
-            source: Source::new(timeouts),
-            signer,
+            source: Source::new(Publisher::new(signer), Offers::new(context.create_rng(2))),
+            store: Store::default(),
+            acknowledger: Acknowledger::default(),
+            inbox: Inbox::default(),
+            cuts: Cuts::default(),
+            prompt_body_bytes: INITIAL_INLINE_BYTES,
             verifier,
         }
     }
 
-    /// Returns whether a pass is needed.
-    pub fn handle_message(
-        &mut self,
-        sender: ValidatorIndex,
-        message: LaneMessage,
-        chain: &Chain,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> bool {
-        match message {
-            LaneMessage::Transactions { transactions, gas_amounts, is_blocked } => {
-                if transactions.iter().all(|transaction| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
-                    && (gas_amounts.is_empty() || context.config.initial_app_height.is_some())
-                {
-                    let entries =
-                        transactions.into_iter().zip(gas_amounts.into_iter().chain(std::iter::repeat(0)));
-                    return self.source.handle_transactions(sender, entries, is_blocked, context);
-                }
-                outbox.blame_relay(sender);
-            }
-            LaneMessage::Stripes(message) if !is_well_formed(&message, context) => outbox.blame_relay(sender),
-            LaneMessage::Stripes(message) => {
-                return self.handle_stripes(sender, message, chain, context, outbox);
-            }
-            LaneMessage::StripeRequest { id, stripes, is_query } => {
-                if let Some(batch) = self.store.get_batch_mut(id) {
-                    batch.assembly.handle_request(sender, (stripes, is_query), context, outbox);
-                }
-            }
-            LaneMessage::Acknowledgement(sequence) => {
-                return self.source.handle_acknowledgement(sender, sequence, context);
-            }
-            LaneMessage::Tip(sequence) => self.store.record_tip(sender, sequence),
-        }
-        false
-    }
-
-    fn needs_batch(
-        &self,
-        BatchHeader { id, view, .. }: &BatchHeader,
-        chain: &Chain,
-        context: &Context,
-    ) -> bool {
-        let (config, current_view) = (&context.config, chain.get_view());
-        let is_recent =
-            (current_view.saturating_sub(MAX_BATCH_AGE_VIEWS)..=current_view + VIEW_WINDOW).contains(view);
-        self.store.has_room_for(*id, config.parameters.max_block_bytes)
-            && is_recent
-            && (self.store.is_queried(*id)
-                || is_source(id.source, &context.get_roles(*view), &config.topology))
-    }
-
-    fn handle_stripes(
-        &mut self,
-        sender: ValidatorIndex,
-        message: BatchStripes,
-        chain: &Chain,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> bool {
-        let (header, held) = (&message.batch.header, self.store.get_batch(message.batch.header.id));
-        if !held.map_or_else(|| self.needs_batch(header, chain, context), |held| held.signed == message.batch)
-        {
-            return false;
-        }
-        let is_authentic = (held.is_some() || self.verifier.verify_batch(&message.batch))
-            && message
-                .stripes
-                .iter()
-                .all(|(index, bytes)| header.layout.matches_stripe((*index).into(), bytes));
-        if !is_authentic {
-            outbox.blame_relay(sender);
-            return false;
-        }
-        if sender == header.id.source && !message.announced.is_empty() {
-            self.store.repeat_acknowledgement(header.id, outbox);
-        }
-        let needs_pass = held.is_none_or(|held| held.assembly.needs_poll(message.stripes.len()));
-        self.store.handle_stripes(sender, message, context, outbox);
-        needs_pass
-    }
-
     /// Restores the batches that have arrived, and builds the blocks whose cuts awaited them.
-    pub fn assemble_blocks(&mut self, proposals: &mut Proposals, context: &Context, outbox: &mut Outbox) {
-        for id in self.store.poll_batches(context, outbox) {
-            self.intake.record_batch(self.store.get_batch(id).expect("a completed batch is held"), context);
-        }
-        for assembly in proposals.iter_assemblies_mut() {
-            let Some(cut) = assembly.get_awaited_cut() else { continue };
-            if let Some(transactions) = self.store.resolve_parts(&cut.parts) {
-                assembly.resolve_cut(transactions, context);
-                // The next pass gives the chain a block that is already proven.
-                outbox.timers.start(0);
-            } else if outbox.timers.poll(assembly.get_start_us() + context.timeouts.pull_us) {
-                let proposer = assembly.get_proposal().header.get_proposer();
-                self.store.query_unknown_batches(cut, proposer, context, outbox);
+    pub fn assemble_blocks(
+        &mut self,
+        proposals: &mut Proposals,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let cuts = proposals.iter_assemblies_mut().filter_map(|assembly| assembly.get_awaited_cut());
+        let named_ids = BTreeSet::from_iter(cuts.flat_map(|cut| &cut.parts).map(|part| part.id));
+        for id in self.store.poll_batches(&named_ids, chain.get_windows().is_lagging(), context, outbox) {
+            let batch = self.store.get_batch(id).expect("a completed batch is held");
+            proposals.record_spread(&batch.assembly, context);
+            if self.intake.get_source() == Some(id.source) {
+                self.intake
+                    .allowance
+                    .record_lane_bytes(batch.signed.header.layout.body_bytes as usize, context);
             }
         }
+        self.cuts.is_behind = false;
+        for assembly in proposals.iter_assemblies_mut() {
+            self.cuts.poll_cut(assembly, &self.store, chain, context, outbox);
+        }
+        self.cuts.update_exclusions(&self.store, context);
+        self.prompt_body_bytes =
+            proposals.get_spreads().find_body_bytes(2 * context.timeouts.local_us, INITIAL_INLINE_BYTES);
+    }
+
+    fn get_max_inline_bytes(&self, context: &Context) -> usize {
+        let body_bytes = if self.store.has_limited_lane(context) { 0 } else { self.prompt_body_bytes };
+        body_bytes.clamp(MIN_INLINE_BYTES, MAX_INLINE_BYTES).min(context.config.parameters.max_block_bytes)
     }
 
     /// What the lane of this validator's source holds and no final block has.
@@ -190,39 +141,116 @@ impl Lanes {
     }
 
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
-        self.intake.final_at_us = context.now.monotonic_us;
         self.store.settle_batches(block, chain, context);
-    }
-
-    /// Sends the transactions of `pool` to their source, and as a source seals the next batch.
-    pub fn poll(&mut self, pool: &Pool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
-        let Self { intake, store, source, signer, .. } = self;
-        let find_closing_time_us = |source| {
-            let spread_us = store.spreads.predict_spread_us(FULL_BATCH_BYTES as u32);
-            let relaying_us = (context.timeouts.local_us / 4 + spread_us).min(context.timeouts.delay_us);
-            find_closing_time_us(context.config.topology.get_region(source), relaying_us, chain, context)
-        };
-        let own_source = intake.update_source(pool, store, context);
-        intake.send_due(own_source, || find_closing_time_us(own_source), pool, context, outbox);
-        if let Some(transactions) = source.take_due_transactions(
-            || find_closing_time_us(context.config.index),
-            store,
+        self.intake.record_final(block, &self.store, context);
+        self.source.record_final(
+            block.body.len(),
+            context.config.slots.get_time_ms(block.header.slot),
+            chain,
             context,
-            outbox,
-        ) {
-            source.publish_batch(transactions, store, signer, chain, context, outbox);
-        }
-        source.poll_acknowledgements(store, chain, context, outbox);
+        );
+        self.inbox.remove_old_streams(chain);
     }
 
-    pub fn list_peers(chain: &Chain, context: &Context) -> Vec<ValidatorIndex> {
+    /// Chooses the transactions of a valid child of `parent` at `slot_time_ms`.
+    pub fn select_transactions(
+        &self,
+        parent: &Block,
+        slot_time_ms: u64,
+        (max_bytes, max_work): (usize, Work),
+        chain: &Chain,
+        context: &Context,
+    ) -> Selection<'_> {
+        let (config, topology) = (&context.config, &context.config.topology);
+        let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
+        let is_eligible = |Candidate { id, entry, .. }: &Candidate| {
+            is_includable(entry.transaction.expires_at_ms, slot_time_ms)
+                && entry.transaction.get_encoded_size() <= config.parameters.max_block_bytes
+                && !pending_ids.contains(id)
+                && index.get_height(id, entry.transaction.expires_at_ms).is_none()
+        };
+        let mut feeds = Vec::new();
+        for (source, lane) in self.store.iter_lanes() {
+            if self.store.has_equivocated(source) || self.cuts.is_excluded(source, context) {
+                continue;
+            }
+            let candidates = lane.iter_available(context).flat_map(|batch| {
+                let (first_index, entries) = batch.get_open_entries();
+                let entries = (first_index as u32..).zip(entries);
+                entries.map(move |(index, (id, entry))| Candidate {
+                    id: *id,
+                    entry,
+                    position: Some((batch, index)),
+                })
+            });
+            let weight = topology.get_mean_region_size();
+            feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
+        }
+        for (weight, entries) in self.inbox.iter_streams() {
+            let candidates = entries.iter().map(|entry| Candidate {
+                id: entry.transaction.compute_id(),
+                entry,
+                position: None,
+            });
+            feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
+        }
+        let (max_inline_bytes, max_work) =
+            (self.get_max_inline_bytes(context), limit_work(max_work, context));
+        select_transactions(feeds, BlockLimits { max_bytes, max_inline_bytes, max_work })
+    }
+
+    /// A validator whose syncs are too slow replaces no other in a quorum, unless smaller blocks would shorten them.
+    pub fn acknowledge_batches(
+        &mut self,
+
+        disk_bytes_per_ms: Option<u64>,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        if (!context.timeouts.is_disk_too_slow() || disk_bytes_per_ms.is_some()) && !self.cuts.is_behind {
+            self.acknowledger.acknowledge_complete_batches(
+                disk_bytes_per_ms,
+                &mut self.store,
+                context,
+                outbox,
+            );
+        }
+    }
+
+    /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.
+    pub fn poll(
+        &mut self,
+        pool: &Pool,
+        max_work: Work,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        self.acknowledger.send_due(context, outbox);
+        self.intake.poll(pool, &self.store, chain, context, outbox);
+        let limits = InlineLimits {
+            max_bytes: self.get_max_inline_bytes(context),
+            max_work: limit_work(max_work, context),
+        };
+        self.source.poll(limits, &mut self.store, chain, context, outbox);
+    }
+
+    /// The peers to which this validator sends transactions, batches or acknowledgements while nothing fails.
+    pub fn list_peers(&self, chain: &Chain, context: &Context) -> Vec<ValidatorIndex> {
         let (config, roles) = (&context.config, context.get_current_roles());
-        let mut peers = list_lane_peers(&roles, config);
-        if is_source(config.index, &roles, &config.topology) {
+        let is_source = is_source(config.index, &roles, &config.topology);
+        let mut peers = Vec::new();
+        if is_source {
             peers.extend(
                 (0..=INFORMED_VIEW_COUNT).map(|offset| chain.get_proposer(chain.get_view() + offset)),
             );
         }
+        if is_source || !uses_combiners(context) || list_combiners(context).contains(&config.index) {
+            let regions = 0..config.topology.region_count;
+            peers.extend(regions.filter_map(|region| iter_sources(region, &roles, &config.topology).next()));
+        }
+        peers.extend(self.intake.get_source());
+        peers.extend(list_relay_peers(&roles, config));
         peers
     }
 }

@@ -4,24 +4,27 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tiercert_types::{Block, Hash, Transaction};
 
-/// The `gas_wanted` of a list of transactions, as their entry validators claim it. It is empty if all are 0.
-pub fn collect_gas_amounts(amounts: impl Iterator<Item = u64> + Clone) -> Vec<u64> {
-    if amounts.clone().any(|gas| gas > 0) { amounts.collect() } else { Vec::new() }
-}
+use crate::message::LaneEntry;
 
-pub fn encode_payload(entries: Vec<(Transaction, u64)>) -> Bytes {
-    let gas_amounts = collect_gas_amounts(entries.iter().map(|(_, gas)| *gas));
-    let transactions = Vec::from_iter(entries.into_iter().map(|(transaction, _)| transaction));
+pub fn encode_payload(entries: Vec<LaneEntry>) -> Bytes {
+    let has_gas = entries.iter().any(|entry| entry.gas > 0);
+    let gas_amounts = Vec::from_iter(entries.iter().filter(|_| has_gas).map(|entry| entry.gas));
+    let transactions = Vec::from_iter(entries.into_iter().map(|entry| entry.transaction));
     let mut payload = borsh::to_vec(&gas_amounts).expect("encoding into a vector cannot fail");
     payload.extend_from_slice(&Block::encode_transactions(&transactions));
     payload.into()
 }
 
-/// All validators ignore the same malformed end.
-pub fn decode_payload(payload: &Bytes) -> (Vec<(Hash, Transaction)>, Vec<u64>) {
+/// Returns each entry with its id. All validators ignore the same malformed end.
+pub fn decode_payload(payload: &Bytes) -> Vec<(Hash, LaneEntry)> {
     let mut remaining = &payload[..];
-    let Ok(gas_amounts) = Vec::deserialize(&mut remaining) else { return Default::default() };
-    let entries = payload.slice(payload.len() - remaining.len()..);
-    let transactions = Block::decode_transactions(&entries);
-    (transactions.map(|transaction| (transaction.compute_id(), transaction)).collect(), gas_amounts)
+    let Ok(gas_amounts) = Vec::<u64>::deserialize(&mut remaining) else { return Vec::new() };
+    let encoded = payload.slice(payload.len() - remaining.len()..);
+    let entries =
+        Block::decode_transactions(&encoded).zip(gas_amounts.into_iter().chain(std::iter::repeat(0)));
+    let entries = Vec::from_iter(entries.map(|(transaction, gas)| LaneEntry { transaction, gas }));
+    Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction))
+        .into_iter()
+        .zip(entries)
+        .collect()
 }

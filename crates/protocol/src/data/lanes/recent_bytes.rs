@@ -2,28 +2,25 @@
 
 use std::collections::VecDeque;
 
+use crate::overlay::context::Context;
+
+#[derive(Default)]
 pub struct RecentBytes {
-    pub horizon_us: u64,
-    /// The monotonic time and the size of each addition.
+    /// The monotonic time until which each addition counts, and its size.
     additions: VecDeque<(u64, usize)>,
     total_bytes: usize,
 }
 
 impl RecentBytes {
-    pub fn new(horizon_us: u64) -> Self {
-        Self { horizon_us, additions: VecDeque::new(), total_bytes: 0 }
+    /// Counts `byte_count` for the next `horizon_us`.
+    pub fn add_bytes(&mut self, byte_count: usize, horizon_us: u64, context: &Context) {
+        self.total_bytes = self.sum_bytes(context) + byte_count;
+        self.additions.extend((byte_count > 0).then_some((context.get_deadline_us(horizon_us), byte_count)));
     }
 
-    pub fn add_bytes(&mut self, byte_count: usize, now_us: u64) {
-        self.total_bytes = self.sum_bytes(now_us) + byte_count;
-        self.additions.extend((byte_count > 0).then_some((now_us, byte_count)));
-    }
-
-    /// Returns the bytes of the last `horizon_us`.
-    pub fn sum_bytes(&mut self, now_us: u64) -> usize {
-        let horizon_us = self.horizon_us;
+    pub fn sum_bytes(&mut self, context: &Context) -> usize {
         while let Some((_, byte_count)) =
-            self.additions.pop_front_if(|(time_us, _)| *time_us + horizon_us <= now_us)
+            self.additions.pop_front_if(|(until_us, _)| *until_us <= context.now.monotonic_us)
         {
             self.total_bytes -= byte_count;
         }

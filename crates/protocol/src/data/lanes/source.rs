@@ -1,297 +1,283 @@
-//! As the source of a lane, seals the transactions of entry validators into batches, as fast as a quorum acknowledges them.
+//! As a source, puts the transactions of entry validators into one order. A small load goes to the next proposer in
+//! offers, and a larger one to all validators in batches.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
+use std::collections::VecDeque;
+
+use tiercert_types::{MAX_BLOCK_EXPIRY_MS, View};
+
+use super::{
+    INITIAL_INLINE_BYTES,
+    closing::find_closing,
+    offers::Offers,
+    publisher::{Publisher, scale_to_batch},
+    queue::Queue,
+    recent_bytes::RecentBytes,
+    store::{Lane, Store},
 };
-
-use tiercert_types::{Transaction, ValidatorIndex, View};
-
-use super::{fair_queue::FairQueue, payload::encode_payload, recent_bytes::RecentBytes, store::Store};
 use crate::{
     chain::Chain,
-    coding::StripeLayout,
-    data::{
-        assembly::Assembly,
-        sources::{count_batch_relays, is_source},
-        tree::plan_transits,
-    },
-    keys::Signer,
-    message::{BatchHeader, BatchId, LaneMessage, Message, Sequence},
+    data::sources::is_source,
+    execution::Work,
+    message::LaneEntry,
     overlay::{context::Context, outbox::Outbox},
-    timeouts::Timeouts,
 };
 
-/// A batch leaves before its closing time once this much waits. Each batch costs every validator several messages.
-pub const FULL_BATCH_BYTES: usize = 192 << 10;
-/// A batch ends with the transaction that reaches this size.
-pub const MAX_BATCH_BYTES: usize = 448 << 10;
-/// The least time between two batches below that size, apart from closing ones.
-const MIN_BATCH_INTERVAL_US: u64 = 60_000;
-/// The least window of a lane that is not limited. Half of it needs no acknowledgement, since finality serves as one.
-const IDLE_WINDOW_BYTES: usize = 192 << 10;
-/// What the window has beyond the recently acknowledged bytes.
-const EXTRA_WINDOW_BYTES: usize = 32 << 10;
-/// The window holds at least this many batches, so that acknowledgements return while others are under way.
-const WINDOW_BATCH_COUNT: usize = 3;
-/// The window spans the longest round trip and this much queueing.
-const QUEUEING_US: u64 = 200_000;
-/// A lane stays limited for this long after an acknowledgement was late, or the blocks fell behind.
-const LIMITED_US: u64 = 1_000_000;
-/// The memory for waiting transactions, in multiples of `max_block_bytes`.
-const QUEUE_BLOCK_COUNT: usize = 8;
-/// The proposers of this many views get the tip.
-pub const INFORMED_VIEW_COUNT: u64 = 3;
+/// The highest load of one slot that blocks carry inline: 2,000 transactions a second by default. That adds under 15 ms
+/// to a round on links of 1 Gbit/s, and saves a tree of stripes for each batch.
+const MAX_INLINE_LOAD_BYTES: usize = 256 << 10;
+/// The load of the chain is the mean of this many slots.
+const LOAD_SLOT_COUNT: u64 = 8;
+/// The block interval up to which each proposer gets more repeated transactions than new ones.
+const REPETITION_US: u64 = 500_000;
+/// A transaction waits no longer for its batch, whatever the block interval is.
+const MAX_BATCH_WAIT_US: u64 = 650_000;
+/// A batch passes this many links in a row, and each takes about the spread of its stripes.
+const SPREAD_COUNT: u64 = 3;
+/// The least time between two full batches. Each costs every validator several messages.
+const MIN_BATCH_INTERVAL_US: u64 = 20_000;
 
-struct SentBatch {
-    sequence: Sequence,
-    body_bytes: usize,
-    /// The monotonic time at which it asked for acknowledgements.
-    asked_at_us: Option<u64>,
+/// What one block may carry inline.
+#[derive(Clone, Copy)]
+pub struct InlineLimits {
+    pub max_bytes: usize,
+    pub max_work: Work,
+}
+
+struct OrderedEntry {
+    number: u64,
+    entry: LaneEntry,
+    /// Whether an open batch has it too.
+    is_batched: bool,
 }
 
 pub struct Source {
-    /// Each transaction with its gas.
-    queue: FairQueue<ValidatorIndex, (Transaction, u64)>,
-    received_at_us: u64,
-    /// Whether an entry validator waits for the next batch before it sends more.
-    has_blocked_entry: bool,
-    /// The closing time of the waiting transactions.
-    closes_at_us: Option<u64>,
+    pub queue: Queue,
+    pub publisher: Publisher,
+    offers: Offers,
+    is_offering: bool,
+    /// The monotonic time from which the load may be offered again. Each switch repeats what is not final.
+    batches_until_us: u64,
+    /// If `is_offering`, all entries that are not final. Otherwise those that wait for a batch.
+    ordered: VecDeque<OrderedEntry>,
+    ordered_bytes: usize,
+    ordered_work: Work,
+    next_number: u64,
+    /// Those of this lane in the last slot, and those of the latest blocks.
+    received_bytes: RecentBytes,
+    chain_bytes: RecentBytes,
+    /// The monotonic time by which `ordered` leaves in a batch, and the view for which it does.
+    closing: Option<(u64, View)>,
+    /// The last view that got such a batch, and the last that gets no further one.
+    closing_view: View,
+    closed_view: View,
+    /// The monotonic time of the last batch.
     sealed_at_us: u64,
-    last_sequence: Option<Sequence>,
-    /// The batches that no quorum has acknowledged.
-    unacknowledged: VecDeque<SentBatch>,
-    acknowledgements: BTreeMap<ValidatorIndex, Sequence>,
-    acknowledged_bytes: RecentBytes,
-    /// The last batch that a quorum holds, and the last limited one.
-    quorum_tip: Sequence,
-    limited_tip: Sequence,
-    /// The view and the `quorum_tip` of the last message to the proposers.
-    reported: (View, Sequence),
-    limited_until_us: u64,
-    /// The monotonic time of the last progress, or of the last repeated announcement.
-    progress_at_us: u64,
 }
 
 impl Source {
-    pub fn new(timeouts: &Timeouts) -> Self {
+    pub fn new(publisher: Publisher, offers: Offers) -> Self {
+        let (queue, ordered, ordered_bytes, ordered_work, next_number) = Default::default();
+        let (received_bytes, chain_bytes, closing, closing_view, closed_view, sealed_at_us) =
+            Default::default();
         Self {
-            queue: FairQueue::default(),
-            received_at_us: 0,
-            has_blocked_entry: false,
-            closes_at_us: None,
-            sealed_at_us: 0,
-            last_sequence: None,
-            unacknowledged: VecDeque::new(),
-            acknowledgements: BTreeMap::new(),
-            acknowledged_bytes: RecentBytes::new(2 * timeouts.delay_us + QUEUEING_US),
-            quorum_tip: 0,
-            limited_tip: 0,
-            reported: Default::default(),
-            limited_until_us: 0,
-            progress_at_us: 0,
+            queue,
+            publisher,
+            offers,
+            is_offering: true,
+            batches_until_us: 0,
+            ordered,
+            ordered_bytes,
+            ordered_work,
+            next_number,
+            received_bytes,
+            chain_bytes,
+            closing,
+            closing_view,
+            closed_view,
+            sealed_at_us,
         }
     }
 
-    /// Returns whether a pass is needed.
-    pub fn handle_transactions(
-        &mut self,
-        sender: ValidatorIndex,
-        entries: impl Iterator<Item = (Transaction, u64)>,
-        is_blocked: bool,
-        context: &Context,
-    ) -> bool {
-        let max_bytes = QUEUE_BLOCK_COUNT * context.config.parameters.max_block_bytes;
-        let gas_bytes = context.config.initial_app_height.map_or(0, |_| size_of::<u64>());
-        // Half of the memory is reserved in equal parts, so that no sender displaces another.
-        if self.queue.get_total_bytes() < max_bytes / 2
-            || self.queue.get_flow_bytes(sender) < max_bytes / 2 / context.config.validator_count
+    pub fn record_received_bytes(&mut self, byte_count: usize, context: &Context) {
+        self.received_bytes.add_bytes(byte_count, context.timeouts.block_interval_us, context);
+    }
+
+    /// Removes the offered entries that are final or expired, after a final block of `body_bytes` at `slot_time_ms`.
+    pub fn record_final(&mut self, body_bytes: usize, slot_time_ms: u64, chain: &Chain, context: &Context) {
+        self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
+        if self.is_offering && !self.ordered.is_empty() {
+            let index = chain.read_transaction_index();
+            self.retain_entries(|OrderedEntry { entry: LaneEntry { transaction, .. }, .. }| {
+                transaction.expires_at_ms > slot_time_ms
+                    && index.get_height(&transaction.compute_id(), transaction.expires_at_ms).is_none()
+            });
+        }
+    }
+
+    fn retain_entries(&mut self, is_kept: impl Fn(&OrderedEntry) -> bool) {
+        (self.ordered_bytes, self.ordered_work) = Default::default();
+        for ordered in std::mem::take(&mut self.ordered).into_iter().filter(is_kept) {
+            self.push_ordered(ordered);
+        }
+    }
+
+    fn push_ordered(&mut self, ordered: OrderedEntry) {
+        self.ordered_bytes += ordered.entry.transaction.get_encoded_size();
+        self.ordered_work = self.ordered_work + Work { transaction_count: 1, gas: ordered.entry.gas };
+        self.ordered.push_back(ordered);
+    }
+
+    fn append_entry(&mut self, entry: LaneEntry, is_batched: bool) {
+        self.next_number += 1;
+        self.push_ordered(OrderedEntry { number: self.next_number, entry, is_batched });
+    }
+
+    /// Takes entries from the queue until `ordered` has `max_bytes` or `max_count`, and drops those that no block may hold.
+    fn take_entries(&mut self, max_bytes: usize, max_count: usize, chain: &Chain, context: &Context) {
+        let slots = &context.config.slots;
+        let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
+        let last_ms =
+            slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(context.now.wall_us / 1000);
+        while self.ordered_bytes < max_bytes
+            && self.ordered.len() < max_count
+            && let Some(entry) = self.queue.take_entry()
         {
-            for (transaction, gas) in entries {
-                self.queue.push(sender, transaction.get_encoded_size() + gas_bytes, (transaction, gas));
+            if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&entry.transaction.expires_at_ms)
+                && entry.transaction.get_encoded_size() <= context.config.parameters.max_block_bytes
+            {
+                self.append_entry(entry, false);
             }
         }
-        self.received_at_us = context.now.monotonic_us;
-        self.has_blocked_entry |= is_blocked;
-        self.closes_at_us.is_none() || self.has_full_batch()
     }
 
-    fn has_full_batch(&self) -> bool {
-        self.has_blocked_entry || self.queue.get_total_bytes() >= FULL_BATCH_BYTES
+    /// Whether the load is small, the links are idle, and the blocks keep up with the offers.
+    fn fits_inline(&mut self, limits: InlineLimits, store: &Store, context: &Context) -> bool {
+        let open_lane = store.get_lane(context.config.index).filter(|_| !self.is_offering);
+        let backlog_bytes =
+            self.ordered_bytes + self.queue.get_memory_bytes() + open_lane.map_or(0, Lane::sum_open_bytes);
+        let interval_us = context.timeouts.block_interval_us.min(REPETITION_US);
+        let max_backlog_bytes = (limits.max_bytes as u64 * 3 / 2 * interval_us / REPETITION_US) as usize;
+        let max_load_bytes = limits.max_bytes.min(MAX_INLINE_LOAD_BYTES);
+        let fits_bytes = backlog_bytes <= max_backlog_bytes
+            && self.received_bytes.sum_bytes(context) <= max_load_bytes
+            && self.chain_bytes.sum_bytes(context) / LOAD_SLOT_COUNT as usize <= max_load_bytes * 3 / 4
+            && !store.has_limited_lane(context)
+            && !self.publisher.window.is_limited(context);
+        // The entry validators see a backlog of work only in batches.
+        let compute_work = || self.ordered_work + open_lane.map_or_else(Work::default, Lane::sum_open_work);
+        fits_bytes
+            && matches!(compute_work(), work
+                if work.transaction_count <= limits.max_work.transaction_count && work.gas <= limits.max_work.gas)
     }
 
-    /// Returns whether the acknowledgement completes a quorum.
-    pub fn handle_acknowledgement(
+    /// Offers and batches each start with the oldest entry that the other has not made final.
+    fn switch_mode(&mut self, store: &Store, context: &Context) {
+        self.is_offering = !self.is_offering;
+        if !self.is_offering {
+            return self.retain_entries(|ordered| !ordered.is_batched);
+        }
+        let unbatched = std::mem::take(&mut self.ordered);
+        (self.ordered_bytes, self.ordered_work, self.closing) = Default::default();
+        for entry in store.get_lane(context.config.index).into_iter().flat_map(Lane::iter_open_entries) {
+            self.append_entry(entry.clone(), true);
+        }
+        unbatched.into_iter().for_each(|ordered| self.append_entry(ordered.entry, false));
+    }
+
+    pub fn poll(
         &mut self,
-        sender: ValidatorIndex,
-        sequence: Sequence,
-        context: &Context,
-    ) -> bool {
-        let highest = self.acknowledgements.entry(sender).or_default();
-        *highest = sequence.max(*highest);
-        let previous_tip = self.quorum_tip;
-        while let Some(&SentBatch { sequence, .. }) = self.unacknowledged.front()
-            && self.acknowledgements.values().filter(|&&held| held >= sequence).count()
-                >= context.config.threshold
-        {
-            self.release_through(sequence, context);
-        }
-        self.quorum_tip != previous_tip
-    }
-
-    /// Limits the lane while an acknowledgement is late. A full window is no such sign, since bursts fill it on idle links.
-    fn detect_queueing(&mut self, context: &Context) {
-        let oldest_asked_at_us = self.unacknowledged.iter().find_map(|batch| batch.asked_at_us);
-        let timeout_us = 2 * context.timeouts.delay_us + QUEUEING_US / 4;
-        if oldest_asked_at_us.is_some_and(|time_us| time_us + timeout_us < context.now.monotonic_us) {
-            self.limited_until_us = context.get_deadline_us(LIMITED_US);
-        }
-    }
-
-    fn release_through(&mut self, sequence: Sequence, context: &Context) {
-        self.detect_queueing(context);
-        while let Some(batch) = self.unacknowledged.pop_front_if(|batch| batch.sequence <= sequence) {
-            self.acknowledged_bytes.add_bytes(batch.body_bytes, context.now.monotonic_us);
-            (self.quorum_tip, self.progress_at_us) = (batch.sequence, context.now.monotonic_us);
-        }
-    }
-
-    /// Tells the next proposers what a quorum holds, and announces an overdue batch to those that have not acknowledged it.
-    pub fn poll_acknowledgements(
-        &mut self,
+        limits: InlineLimits,
         store: &mut Store,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (config, view) = (&context.config, chain.get_view());
-        let first_open = store.get_lane(config.index).map_or(Sequence::MAX, |lane| lane.first_open);
-        self.release_through(first_open.saturating_sub(1), context);
-        if first_open <= self.limited_tip.min(self.quorum_tip) && self.reported != (view, self.quorum_tip) {
-            self.reported = (view, self.quorum_tip);
-            let proposers = (0..INFORMED_VIEW_COUNT).map(|offset| chain.get_proposer(view + offset));
-            outbox.send(proposers, Message::Lane(LaneMessage::Tip(self.quorum_tip)));
-        }
-        if let Some(&SentBatch { sequence, .. }) = self.unacknowledged.front()
-            && outbox.timers.poll(self.progress_at_us + context.timeouts.inclusion_us)
-            && let Some(batch) = store.get_batch_mut(BatchId { source: config.index, sequence })
-        {
-            self.progress_at_us = context.now.monotonic_us;
-            let lacks_batch =
-                |peer: &ValidatorIndex| self.acknowledgements.get(peer).is_none_or(|&held| held < sequence);
-            let recipients = ValidatorIndex::iter_all(config.validator_count).filter(lacks_batch).collect();
-            batch.assembly.announce_held(recipients, context, outbox);
-        }
-    }
-
-    fn sum_unacknowledged_bytes(&self) -> usize {
-        self.unacknowledged.iter().map(|batch| batch.body_bytes).sum()
-    }
-
-    fn compute_window_bytes(&mut self, now_us: u64) -> usize {
-        let min_bytes = if now_us < self.limited_until_us { 0 } else { IDLE_WINDOW_BYTES };
-        (self.acknowledged_bytes.sum_bytes(now_us) + EXTRA_WINDOW_BYTES).max(min_bytes)
-    }
-
-    /// Returns the size of the next batch, if the window has room for it.
-    fn find_room(&mut self, context: &Context) -> Option<usize> {
-        let window_bytes = self.compute_window_bytes(context.now.monotonic_us);
-        let room_bytes = window_bytes.saturating_sub(self.sum_unacknowledged_bytes());
-        let batch_bytes =
-            self.queue.get_total_bytes().min(MAX_BATCH_BYTES).min(window_bytes / WINDOW_BATCH_COUNT);
-
-        (room_bytes >= batch_bytes).then_some(batch_bytes)
-    }
-
-    /// Returns the transactions of the next batch, if it is due.
-    pub fn take_due_transactions(
-        &mut self,
-        find_closing_time_us: impl FnOnce() -> u64,
-        store: &Store,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> Option<Vec<(Transaction, u64)>> {
-        let (config, timers) = (&context.config, &mut outbox.timers);
-        if self.queue.is_empty() {
-            return None;
+        self.publisher.poll(store, chain, context, outbox);
+        if self.queue.is_empty() && self.ordered.is_empty() {
+            return;
         }
         // An entry validator may learn of a new role before its holder does.
-        if !is_source(config.index, &context.get_current_roles(), &config.topology) {
-            if timers.poll(self.received_at_us + context.timeouts.view_us) {
-                (self.queue, self.closes_at_us) = Default::default();
+        if !is_source(context.config.index, &context.get_current_roles(), &context.config.topology) {
+            if outbox.timers.poll(self.queue.received_at_us + context.timeouts.view_us) {
+                (self.queue, self.closing) = Default::default();
+                self.retain_entries(|_| false);
             }
-            return None;
+            return;
         }
-        let closes_at_us = find_closing_time_us().min(self.closes_at_us.unwrap_or(u64::MAX));
-        self.closes_at_us = Some(closes_at_us);
-        let is_due = timers.poll(closes_at_us)
-            || self.queue.get_total_bytes() >= MAX_BATCH_BYTES
-            || (self.has_full_batch() && timers.poll(self.sealed_at_us + MIN_BATCH_INTERVAL_US));
-        if !is_due {
-            return None;
+        if !self.fits_inline(limits, store, context) {
+            self.batches_until_us = context.get_deadline_us(context.timeouts.inclusion_us);
         }
-        if store.get_lane(config.index).is_some_and(|lane| lane.is_full(config.parameters.max_block_bytes)) {
-            self.limited_until_us = context.get_deadline_us(LIMITED_US);
-            return None;
+        if (self.batches_until_us <= context.now.monotonic_us) != self.is_offering {
+            self.switch_mode(store, context);
         }
-        let remaining_bytes = self.queue.get_total_bytes() - self.find_room(context)?;
-        let mut transactions = Vec::new();
-        while self.queue.get_total_bytes() > remaining_bytes {
-            transactions.extend(self.queue.pop());
+        if self.is_offering {
+            self.take_entries(usize::MAX, usize::MAX, chain, context);
+            let iter_from = |first_number| {
+                let first_index = self.ordered.partition_point(|ordered| ordered.number < first_number);
+                self.ordered.range(first_index..).map(|ordered| (ordered.number, ordered.entry.clone()))
+            };
+            self.offers.send_due(iter_from, 2 * limits.max_bytes, chain, context, outbox);
+        } else {
+            self.send_due_batch(limits, store, chain, context, outbox);
         }
-        self.closes_at_us.take_if(|_| self.queue.is_empty());
-        (self.sealed_at_us, self.has_blocked_entry) = (timers.start(0), false);
-        Some(transactions)
+        self.queue.send_receipts(self.publisher.window.is_limited(context), outbox);
     }
 
-    pub fn publish_batch(
+    /// Seals a batch that is full, or is the last to reach the next proposer, if the window has room for it.
+    fn send_due_batch(
         &mut self,
-        transactions: Vec<(Transaction, u64)>,
+        limits: InlineLimits,
         store: &mut Store,
-        signer: &Signer,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (config, now_us) = (&context.config, context.now.monotonic_us);
-        // The wall clock orders the batches of a restarted source after its earlier ones.
-        let sequence = self.last_sequence.unwrap_or(context.now.wall_us) + 1;
-        let own_lane = store.get_lane(config.index).filter(|_| self.last_sequence.is_some());
-        self.last_sequence = Some(sequence);
-        let payload = encode_payload(transactions);
-        let (layout, stripes) =
-            StripeLayout::encode_batch(&payload, &config.parameters, count_batch_relays(&config.topology));
-
-        self.detect_queueing(context);
-        let is_limited = now_us < self.limited_until_us;
-        let needs_acknowledgement =
-            is_limited || self.sum_unacknowledged_bytes() + payload.len() > IDLE_WINDOW_BYTES / 2;
-        if is_limited {
-            self.limited_tip = sequence;
+        let load_us = LOAD_SLOT_COUNT * context.timeouts.block_interval_us;
+        let chain_bytes_per_second = self.chain_bytes.sum_bytes(context) as u64 * 1_000_000 / load_us;
+        self.publisher.window.restart_if_idle(
+            chain_bytes_per_second,
+            limits.max_bytes < INITIAL_INLINE_BYTES.min(context.config.parameters.max_block_bytes),
+            context,
+        );
+        let full_bytes = self.publisher.compute_full_batch_bytes(context);
+        let full_count = scale_to_batch(context.config.get_max_transaction_count(), context);
+        self.take_entries(full_bytes, full_count, chain, context);
+        if self.ordered.is_empty() {
+            return;
         }
-        if self.unacknowledged.is_empty() {
-            self.progress_at_us = now_us;
+        let batch_bytes = self.ordered_bytes.min(full_bytes);
+        let (timeouts, spread_us) = (&context.timeouts, store.spreads.predict_spread_us(batch_bytes as u32));
+        let lead_us = (timeouts.local_us / 2 + SPREAD_COUNT * spread_us).min(2 * timeouts.delay_us);
+        let closing = find_closing(lead_us, self.closed_view, chain, context);
+        let latest = (context.get_deadline_us(MAX_BATCH_WAIT_US), View::ZERO);
+        let (closes_at_us, view) = self.closing.unwrap_or(latest).min((closing.time_us, closing.view));
+        self.closing = Some((closes_at_us, view));
+        let is_closing = outbox.timers.poll(closes_at_us);
+        let is_due = is_closing
+            || ((batch_bytes == full_bytes || self.ordered.len() >= full_count)
+                && outbox.timers.poll(self.sealed_at_us + MIN_BATCH_INTERVAL_US));
+        if !is_due || !self.publisher.poll_room(batch_bytes, store, context, &mut outbox.timers) {
+            return;
         }
-        let asked_at_us = needs_acknowledgement.then_some(now_us);
-        self.unacknowledged.push_back(SentBatch { sequence, body_bytes: payload.len(), asked_at_us });
-        let header = BatchHeader {
-            id: BatchId { source: config.index, sequence },
-            view: chain.get_view(),
-            first_open: own_lane.map_or(sequence, |lane| lane.first_open.min(sequence)),
-            is_limited,
-            needs_acknowledgement,
-            waiting_entry_count: self.queue.count_flows() as u32,
-            layout,
-            transits: plan_transits(chain, context)
-                .iter()
-                .map(|transit| [transit.via, transit.destination])
-                .collect(),
-            absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
-        };
-        let signed = Arc::new(signer.sign_batch(header, config.epoch));
-        let mut assembly = Assembly::for_batch(signed.clone(), &store.spreads, context);
-        assembly.start_upload(stripes, context, outbox);
-        store.insert_batch(signed, assembly, context);
+        let (mut entries, end_bytes) = (Vec::new(), self.ordered_bytes - batch_bytes);
+        while self.ordered_bytes > end_bytes
+            && entries.len() < full_count
+            && let Some(OrderedEntry { entry, .. }) = self.ordered.pop_front()
+        {
+            self.ordered_bytes -= entry.transaction.get_encoded_size();
+            entries.push(entry);
+        }
+        self.retain_entries(|_| true);
+        if self.ordered.is_empty() {
+            self.closing = None;
+            // A large batch leaves so early that a small one for the same proposer is worthwhile.
+            if is_closing
+                && (std::mem::replace(&mut self.closing_view, view) == view || lead_us <= timeouts.local_us)
+            {
+                self.closed_view = view;
+            }
+        }
+        self.sealed_at_us = outbox.timers.start(0);
+        self.publisher.publish_batch(entries, store, chain, context, outbox);
     }
 }

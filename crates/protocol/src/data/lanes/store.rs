@@ -1,52 +1,73 @@
-//! The batches that this validator holds. It relays and acknowledges them, and builds cuts and blocks from them.
+//! The batches that this validator holds, relays and repairs.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use tiercert_consensus::is_includable;
-use tiercert_types::{Block, Hash, IdHasher, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
+use tiercert_types::{Block, Hash, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
 
-use super::{payload::decode_payload, repair_delay::RepairDelay};
+use super::{
+    payload::decode_payload, recent_bytes::RecentBytes, recent_delay::RecentDelay,
+    stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US,
+};
 use crate::{
     chain::Chain,
-    coding::{MAX_STRIPE_COUNT, StripeSet},
-    data::{assembly::Assembly, pool::PendingIds, pulls::SpreadHistory},
+    data::{assembly::Assembly, pulls::SpreadHistory, sources::CANDIDATE_COUNT},
     execution::Work,
-    message::{BatchId, BatchStripes, Cut, CutPart, LaneMessage, Message, Sequence, SignedBatchHeader},
+    message::{BatchHeader, BatchId, BatchStripes, CutPart, LaneEntry, Sequence, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
     timeouts::FAILURE_US,
 };
 
-/// A source keeps its open batches within this many times `max_block_bytes`, and within [`MAX_OPEN_BATCH_COUNT`].
-pub const MAX_OPEN_BLOCK_COUNT: usize = 2;
-pub const MAX_OPEN_BATCH_COUNT: usize = 128;
-/// A validator holds this multiple of both limits, since it may lag, and keeps settled batches for its peers.
-const HOLDING_FACTOR: usize = 4;
-/// An open batch is dropped after this time, by which its entry validators have used another lane.
+/// The sources keep their open batches within this many blocks together, and each within [`MAX_OPEN_BATCH_COUNT`].
+const MAX_OPEN_BLOCK_COUNT: usize = 3;
+/// In one slot they send this percentage of a block together. So the limits of a block cap the rate on every link.
+const MAX_SLOT_PERCENT: usize = 110;
+const MAX_OPEN_BATCH_COUNT: usize = 128;
+const MAX_SETTLED_BATCH_COUNT: usize = 512;
+/// A validator holds this multiple of both limits, since it may lag. It keeps as much of the settled batches for its peers.
+const HOLDING_FACTOR: usize = 2;
+/// An open batch is dropped after this time or `inclusion_us`, by which its entry validators have used another lane.
 const MAX_BATCH_AGE_US: u64 = 30_000_000;
-/// The part of the time for which the acknowledged bytes may occupy the disk. Voters sync them within the round.
-const SYNC_PERCENT: u64 = 40;
+/// A wait for repairs counts as far as it exceeds this multiple of the age of duplicates.
+const DUPLICATE_FACTOR: u64 = 4;
+/// The rates of the lanes are compared over this time.
+const RATE_US: u64 = 2_000_000;
+/// For how long the lane of a source that has signed two batches with one id is not used.
+const EQUIVOCATION_US: u64 = 10 * FAILURE_US;
 
 pub struct Batch {
     pub signed: Arc<SignedBatchHeader>,
     pub assembly: Assembly,
-    /// Set once the batch is complete.
-    pub transactions: Option<Vec<(Hash, Transaction)>>,
-    /// As in [`LaneMessage::Transactions`].
-    gas_amounts: Vec<u64>,
-    /// This many of the first transactions are final or expired.
+    /// Each with its id. Set once the batch is complete.
+    pub entries: Option<Vec<(Hash, LaneEntry)>>,
+    /// This many of the first entries are final or expired.
     settled_count: usize,
+    /// The monotonic times at which the incomplete batch last got any stripe, and one without a repair.
+    pub progress_at_us: u64,
+    regular_at_us: u64,
     dropped_at_us: u64,
 }
 
-/// A transaction that a block may take.
-struct Candidate<'a> {
-    part: CutPart,
-    id: &'a Hash,
-    transaction: &'a Transaction,
-    gas: u64,
+impl Batch {
+    fn get_memory_bytes(&self) -> usize {
+        self.signed.header.layout.body_bytes as usize
+            + ENTRY_OVERHEAD_BYTES * self.entries.as_ref().map_or(0, Vec::len)
+    }
+
+    /// What its open entries take of a block, by their size or by their number.
+    fn compute_block_bytes(&self, context: &Context) -> usize {
+        let (config, body_bytes) = (&context.config, self.signed.header.layout.body_bytes as usize);
+        let (settled_count, open_count) = (self.settled_count, self.get_open_entries().1.len());
+        let open_bytes = body_bytes - body_bytes * settled_count / (settled_count + open_count).max(1);
+        open_bytes.max(open_count * config.parameters.max_block_bytes / config.get_max_transaction_count())
+    }
+
+    /// The index of the first open entry, and the entries from there on.
+    pub fn get_open_entries(&self) -> (usize, &[(Hash, LaneEntry)]) {
+        (self.settled_count, self.entries.as_ref().map_or(&[], |entries| &entries[self.settled_count..]))
+    }
 }
 
 #[derive(Default)]
@@ -54,33 +75,58 @@ pub struct Lane {
     batches: BTreeMap<Sequence, Batch>,
     /// The earlier batches are *settled*: all their transactions are final or expired.
     pub first_open: Sequence,
-    /// The last batch that this validator has counted as held, and the last one that a quorum holds.
-    held_tip: Sequence,
+    /// The last batch that was dropped, and the last that this validator has acknowledged.
+    dropped_tip: Sequence,
+    acknowledged_tip: Sequence,
+    /// As in [`LaneMessage::Tip`](crate::LaneMessage::Tip).
     quorum_tip: Sequence,
+    limited_tip: Sequence,
+    limited_until_us: u64,
+    /// Those of its batches in `RATE_US`.
+    recent_bytes: RecentBytes,
+    /// What those of the last slot take of a block.
+    slot_bytes: RecentBytes,
+    /// Whether the latest final block took from it, and left a batch that had long been complete.
+    pub is_backlogged: bool,
     dropped_at_us: u64,
 }
 
 impl Lane {
-    fn sum_bytes(&self, first: Sequence) -> usize {
-        self.batches.range(first..).map(|(_, batch)| batch.signed.header.layout.body_bytes as usize).sum()
+    fn iter_open_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.range(self.first_open..).map(|(_, batch)| batch)
     }
 
-    pub fn is_full(&self, max_block_bytes: usize) -> bool {
-        self.sum_bytes(self.first_open) >= MAX_OPEN_BLOCK_COUNT * max_block_bytes
-            || self.batches.range(self.first_open..).count() >= MAX_OPEN_BATCH_COUNT
+    pub fn iter_open_entries(&self) -> impl Iterator<Item = &LaneEntry> {
+        self.iter_open_batches().flat_map(|batch| batch.get_open_entries().1).map(|(_, entry)| entry)
+    }
+
+    fn get_open_position(&self) -> (Sequence, usize) {
+        (self.first_open, self.batches.get(&self.first_open).map_or(0, |batch| batch.settled_count))
+    }
+
+    pub fn has_open_batch(&self) -> bool {
+        self.iter_open_batches().next().is_some()
+    }
+
+    pub fn has_open_limited_batch(&self) -> bool {
+        self.first_open <= self.limited_tip && self.has_open_batch()
+    }
+
+    /// The memory of the open batches.
+    pub fn sum_open_bytes(&self) -> usize {
+        self.iter_open_batches().map(Batch::get_memory_bytes).sum()
+    }
+
+    fn sum_open_block_bytes(&self, context: &Context) -> usize {
+        self.iter_open_batches().map(|batch| batch.compute_block_bytes(context)).sum()
     }
 
     pub fn sum_open_work(&self) -> Work {
-        let open_work = self.batches.range(self.first_open..).map(|(_, batch)| Work {
-            transaction_count: batch.transactions.as_ref().map_or(0, |all| all.len() - batch.settled_count)
-                as u64,
-            gas: batch
-                .gas_amounts
-                .iter()
-                .skip(batch.settled_count)
-                .fold(0, |sum, gas| gas.saturating_add(sum)),
-        });
-        open_work.sum()
+        self.iter_open_entries().map(|entry| Work { transaction_count: 1, gas: entry.gas }).sum()
+    }
+
+    pub fn is_limited(&self, context: &Context) -> bool {
+        context.now.monotonic_us < self.limited_until_us
     }
 
     fn settle_below(&mut self, first_open: Sequence, context: &Context) {
@@ -92,20 +138,16 @@ impl Lane {
         }
     }
 
-    /// Iterates over the open transactions that a block may take without delaying its round, in their order.
-    fn iter_available(&self) -> impl Iterator<Item = Candidate<'_>> {
-        let batches = (self.first_open..Sequence::MAX).map_while(|sequence| {
-            let batch = self.batches.get(&sequence)?;
-            let is_available = !batch.signed.header.is_limited || sequence <= self.quorum_tip;
-            Some((batch, batch.transactions.as_ref().filter(|_| is_available)?))
-        });
-        batches.flat_map(|(batch, transactions)| {
-            let open = (0..).zip(transactions).skip(batch.settled_count);
-            open.map(|(index, (id, transaction))| Candidate {
-                part: CutPart { id: batch.signed.header.id, indices: index..index + 1 },
-                id,
-                transaction,
-                gas: batch.gas_amounts.get(index as usize).copied().unwrap_or(0),
+    /// Iterates over the open batches that a block may take without delaying its round, in their order. If no
+    /// acknowledgements arrive, an old batch is taken anyway.
+    pub fn iter_available(&self, context: &Context) -> impl Iterator<Item = &Batch> {
+        let (now_us, timeout_us) = (context.now.monotonic_us, 2 * context.timeouts.view_us);
+        (self.first_open..Sequence::MAX).map_while(move |sequence| {
+            self.batches.get(&sequence).filter(|batch| {
+                batch.entries.is_some()
+                    && (sequence > self.limited_tip
+                        || sequence <= self.quorum_tip
+                        || batch.progress_at_us + timeout_us <= now_us)
             })
         })
     }
@@ -115,18 +157,31 @@ impl Lane {
 pub struct Store {
     lanes: BTreeMap<ValidatorIndex, Lane>,
     pub spreads: SpreadHistory,
-    repair_delay: RepairDelay,
-    /// The batches of which only a cut has told, with the proposer that was asked and the time of that.
-    queries: BTreeMap<BatchId, (ValidatorIndex, u64)>,
-    /// The sources that have withheld a batch, with the monotonic time until which their lanes are avoided.
-    withholders: BTreeMap<ValidatorIndex, u64>,
-    /// The monotonic time at which the disk would have synced the batches that count as held.
-    disk_idle_at_us: u64,
+    /// The age of stripes that arrived after their repair. They were only queued, so requests wait for that long.
+    duplicate_age: RecentDelay,
+    /// From the last regular stripe of a batch to its completion.
+    repair_wait: RecentDelay,
+    /// Each with the monotonic time until which its lane is not used.
+    equivocators: BTreeMap<ValidatorIndex, u64>,
+}
+
+/// Whether `own` has reached its equal part of `max_total`, and the `amounts` of all lanes together have reached that.
+fn exceeds_share(own: usize, amounts: &[usize], max_total: usize) -> bool {
+    own * amounts.iter().filter(|&&amount| amount > 0).count() >= max_total
+        && amounts.iter().sum::<usize>() >= max_total
+}
+
+fn get_holding_bytes(context: &Context) -> usize {
+    HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * context.config.parameters.max_block_bytes
 }
 
 impl Store {
     pub fn get_lane(&self, source: ValidatorIndex) -> Option<&Lane> {
         self.lanes.get(&source)
+    }
+
+    pub fn iter_lanes(&self) -> impl Iterator<Item = (ValidatorIndex, &Lane)> {
+        self.lanes.iter().map(|(&source, lane)| (source, lane))
     }
 
     pub fn get_batch(&self, id: BatchId) -> Option<&Batch> {
@@ -137,39 +192,116 @@ impl Store {
         self.lanes.get_mut(&id.source)?.batches.get_mut(&id.sequence)
     }
 
-    pub fn is_queried(&self, id: BatchId) -> bool {
-        self.queries.contains_key(&id)
+    pub fn has_limited_lane(&self, context: &Context) -> bool {
+        self.lanes.values().any(|lane| lane.is_limited(context))
     }
 
-    pub fn has_withheld(&self, source: ValidatorIndex) -> bool {
-        self.withholders.contains_key(&source)
+    pub fn has_equivocated(&self, source: ValidatorIndex) -> bool {
+        self.equivocators.contains_key(&source)
     }
 
-    /// Whether the batch `id`, which is not held, would be kept.
-    pub fn has_room_for(&self, id: BatchId, max_block_bytes: usize) -> bool {
-        self.lanes.get(&id.source).is_none_or(|lane| {
-            (id.sequence >= lane.first_open || self.is_queried(id))
-                && lane.batches.len() < HOLDING_FACTOR * MAX_OPEN_BATCH_COUNT
-                && lane.sum_bytes(0) < HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * max_block_bytes
-        })
+    pub fn record_equivocation(&mut self, source: ValidatorIndex, context: &Context) {
+        self.equivocators.insert(source, context.get_deadline_us(EQUIVOCATION_US));
+    }
+
+    /// The part of the time to complete a batch that no queue explains.
+    pub fn get_repair_wait_us(&self, context: &Context) -> u64 {
+        self.repair_wait
+            .get_delay_us(context.now.monotonic_us)
+            .saturating_sub(DUPLICATE_FACTOR * self.get_pull_delay_us(context))
+    }
+
+    pub fn get_pull_delay_us(&self, context: &Context) -> u64 {
+        self.duplicate_age.get_delay_us(context.now.monotonic_us)
+    }
+
+    /// Returns the recent bytes of this validator's lane, and the mean of the lanes that have any.
+    pub fn compare_lane_bytes(&mut self, context: &Context) -> (usize, usize) {
+        let (mut own_bytes, mut total_bytes, mut lane_count) = (0, 0, 0);
+        for (&source, lane) in &mut self.lanes {
+            let byte_count = lane.recent_bytes.sum_bytes(context);
+            own_bytes += if source == context.config.index { byte_count } else { 0 };
+            (total_bytes, lane_count) = (total_bytes + byte_count, lane_count + usize::from(byte_count > 0));
+        }
+        (own_bytes, total_bytes / lane_count.max(1))
+    }
+
+    /// Whether the blocks have fallen behind the lanes, and this validator's lane has its part in that.
+    pub fn is_own_lane_full(&self, context: &Context) -> bool {
+        let (Some(own), config) = (self.get_lane(context.config.index), &context.config) else {
+            return false;
+        };
+        let amounts = Vec::from_iter(self.lanes.values().map(|lane| lane.sum_open_block_bytes(context)));
+        let max_bytes = MAX_OPEN_BLOCK_COUNT * config.parameters.max_block_bytes;
+        own.iter_open_batches().count() >= MAX_OPEN_BATCH_COUNT
+            || exceeds_share(own.sum_open_block_bytes(context), &amounts, max_bytes)
+    }
+
+    /// Likewise, whether the lanes have sent a whole block within the last slot.
+    pub fn is_own_lane_capped(&mut self, context: &Context) -> bool {
+        let amounts = Vec::from_iter(self.lanes.values_mut().map(|lane| lane.slot_bytes.sum_bytes(context)));
+        let own_bytes =
+            self.lanes.get_mut(&context.config.index).map_or(0, |own| own.slot_bytes.sum_bytes(context));
+        exceeds_share(own_bytes, &amounts, context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100)
+    }
+
+    /// Whether the batch of `header`, which is not held, would be kept. Each source has a reserve beside the shared memory.
+    pub fn has_room_for(&self, header: &BatchHeader, context: &Context) -> bool {
+        let (max_bytes, source_count) =
+            (get_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
+        let Some(lane) = self.lanes.get(&header.id.source) else { return true };
+        let open = lane.batches.range(lane.first_open.max(header.first_open)..).map(|(_, batch)| batch);
+        let own_bytes: usize = open.clone().map(Batch::get_memory_bytes).sum();
+        let other_bytes =
+            self.lanes.values().map(Lane::sum_open_bytes).sum::<usize>() - lane.sum_open_bytes();
+        header.id.sequence > lane.dropped_tip
+            && open.count() < HOLDING_FACTOR * MAX_OPEN_BATCH_COUNT
+            && (own_bytes < max_bytes / source_count || own_bytes + other_bytes < max_bytes)
+    }
+
+    /// Drops the oldest settled batches of the lanes that have the most, until the others are within the limits.
+    fn drop_settled_batches(&mut self, context: &Context) {
+        let measure_lane = |lane: &Lane| {
+            let settled = lane.batches.range(..lane.first_open).map(|(_, batch)| batch.get_memory_bytes());
+            settled
+                .map(|byte_count| byte_count.max(get_holding_bytes(context) / MAX_SETTLED_BATCH_COUNT))
+                .sum::<usize>()
+        };
+        while self.lanes.values().map(measure_lane).sum::<usize>() > get_holding_bytes(context)
+            && let Some(lane) = self.lanes.values_mut().max_by_key(|lane| measure_lane(lane))
+            && let Some((sequence, _)) = lane.batches.pop_first()
+        {
+            lane.dropped_tip = lane.dropped_tip.max(sequence);
+        }
     }
 
     pub fn insert_batch(&mut self, signed: Arc<SignedBatchHeader>, assembly: Assembly, context: &Context) {
-        let (id, dropped_at_us) = (signed.header.id, context.get_deadline_us(MAX_BATCH_AGE_US));
+        let (header, id, now_us) = (&signed.header, signed.header.id, context.now.monotonic_us);
+        self.drop_settled_batches(context);
         let lane = self.lanes.entry(id.source).or_default();
-        lane.settle_below(signed.header.first_open, context);
-        lane.dropped_at_us = dropped_at_us;
-        lane.batches.insert(
-            id.sequence,
-            Batch {
-                signed,
-                assembly,
-                transactions: None,
-                gas_amounts: Vec::new(),
-                settled_count: 0,
-                dropped_at_us,
-            },
-        );
+        lane.settle_below(header.first_open, context);
+        lane.dropped_at_us = now_us + MAX_BATCH_AGE_US.max(context.timeouts.inclusion_us);
+        lane.recent_bytes.add_bytes(header.layout.body_bytes as usize, RATE_US, context);
+        if header.is_limited {
+            lane.limited_tip = lane.limited_tip.max(id.sequence);
+            lane.limited_until_us = now_us + 2 * LIMITED_US;
+        }
+        let dropped_at_us = if id.sequence < lane.first_open {
+            now_us + context.timeouts.view_us
+        } else {
+            lane.dropped_at_us
+        };
+        let (progress_at_us, regular_at_us) = (now_us, now_us);
+        let batch = Batch {
+            signed,
+            assembly,
+            entries: None,
+            settled_count: 0,
+            progress_at_us,
+            regular_at_us,
+            dropped_at_us,
+        };
+        lane.batches.insert(id.sequence, batch);
     }
 
     /// Takes a `message` whose header and stripes are authentic.
@@ -181,95 +313,101 @@ impl Store {
         outbox: &mut Outbox,
     ) {
         let BatchStripes { batch: signed, stripes, announced, is_repair } = message;
-        let id = signed.header.id;
+        let (id, now_us) = (signed.header.id, context.now.monotonic_us);
         if self.get_batch(id).is_none() {
-            if self
-                .queries
-                .remove(&id)
-                .is_some_and(|(proposer, _)| proposer == sender && !announced.is_empty())
-            {
-                self.withholders.insert(id.source, context.get_deadline_us(FAILURE_US));
-            }
             self.insert_batch(signed.clone(), Assembly::for_batch(signed, &self.spreads, context), context);
         }
-        let assembly = &mut self.get_batch_mut(id).expect("the batch was inserted").assembly;
+        let Batch { assembly, progress_at_us, regular_at_us, .. } =
+            self.get_batch_mut(id).expect("the batch was inserted");
+        let is_held = |(index, _): &(u8, _)| assembly.get_stripe((*index).into()).is_some();
         // A repaired stripe is late by the delay itself, which it would raise without end.
-        let is_duplicate = !is_repair
-            && !assembly.get_proposal().layout.is_copied()
-            && stripes.iter().any(|(index, _)| assembly.get_stripe((*index).into()).is_some());
-        let age_us = context.now.monotonic_us - assembly.get_start_us();
+        let is_duplicate =
+            !is_repair && !assembly.get_proposal().layout.is_copied() && stripes.iter().any(is_held);
+        if !assembly.is_complete() && !stripes.iter().all(is_held) {
+            *progress_at_us = now_us;
+            *regular_at_us = if is_repair { *regular_at_us } else { now_us };
+        }
+        let age_us = now_us - assembly.get_start_us();
         assembly.insert(sender, (stripes, announced, is_repair), context, outbox);
         if is_duplicate {
-            self.repair_delay.record_duplicate(age_us, context.now.monotonic_us);
+            self.duplicate_age.record_sample(age_us, now_us);
         }
     }
 
-    pub fn record_tip(&mut self, source: ValidatorIndex, sequence: Sequence) {
-        self.lanes.entry(source).and_modify(|lane| lane.quorum_tip = lane.quorum_tip.max(sequence));
-    }
-
-    /// Answers a source that announces the batch `id` again, since it lacks acknowledgements.
-    pub fn repeat_acknowledgement(&self, id: BatchId, outbox: &mut Outbox) {
-        if let Some(lane) = self.lanes.get(&id.source).filter(|lane| lane.held_tip >= id.sequence) {
-            outbox.send([id.source], Message::Lane(LaneMessage::Acknowledgement(lane.held_tip)));
+    pub fn record_tip(&mut self, source: ValidatorIndex, quorum_tip: Sequence, limited_tip: Sequence) {
+        if let Some(lane) = self.lanes.get_mut(&source) {
+            lane.quorum_tip = lane.quorum_tip.max(quorum_tip);
+            lane.limited_tip = lane.limited_tip.max(limited_tip);
         }
     }
 
-    /// Relays, restores, repairs and drops batches. Returns those that have become complete.
-    pub fn poll_batches(&mut self, context: &Context, outbox: &mut Outbox) -> Vec<BatchId> {
+    /// Relays, restores, repairs and drops batches. Returns those that have become complete. A cut awaits `named_ids`.
+    pub fn poll_batches(
+        &mut self,
+        named_ids: &BTreeSet<BatchId>,
+        is_lagging: bool,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Vec<BatchId> {
         let (now_us, mut completed) = (context.now.monotonic_us, Vec::new());
         self.lanes.retain(|_, lane| now_us < lane.dropped_at_us);
-        self.withholders.retain(|_, until_us| now_us < *until_us);
-        self.queries.retain(|_, (_, asked_at_us)| now_us < *asked_at_us + context.timeouts.connect_us);
+        self.equivocators.retain(|_, until_us| now_us < *until_us);
         for lane in self.lanes.values_mut() {
-            for (sequence, _) in lane.batches.extract_if(.., |_, batch| batch.dropped_at_us <= now_us) {
-                lane.first_open = lane.first_open.max(sequence.saturating_add(1));
+            let is_dropped = |_: &Sequence, batch: &mut Batch| {
+                batch.dropped_at_us <= now_us && !named_ids.contains(&batch.signed.header.id)
+            };
+            for (sequence, _) in lane.batches.extract_if(.., is_dropped) {
+                lane.dropped_tip = lane.dropped_tip.max(sequence);
+                lane.first_open = lane.first_open.max(sequence + 1);
             }
-            for (&sequence, Batch { signed, assembly, transactions, gas_amounts, .. }) in &mut lane.batches {
-                if transactions.is_none() && assembly.is_complete() {
-                    if let Some(payload) = assembly.restore_payload(context, outbox) {
-                        (*transactions.insert(Vec::new()), *gas_amounts) = decode_payload(&payload);
-                        completed.push(signed.header.id);
-                    }
+            for (&sequence, batch) in &mut lane.batches {
+                let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
+                if batch.entries.is_none() && assembly.is_complete() {
+                    batch.entries =
+                        assembly.restore_payload(context, outbox).map(|payload| decode_payload(&payload));
+                    completed.extend(batch.entries.is_some().then_some(id));
                     assembly.record_spread(&mut self.spreads);
+                    self.repair_wait.record_sample(batch.progress_at_us - batch.regular_at_us, now_us);
                 }
                 assembly.poll_sending(context, outbox);
                 assembly.announce_body(context, outbox);
-                if transactions.is_none() && sequence >= lane.first_open {
-                    assembly.delay_pulls(self.repair_delay.get_delay_us(now_us));
+                // A validator that lags fetches whole blocks, with which a repair would only compete.
+                if batch.entries.is_none()
+                    && !is_lagging
+                    && (sequence >= lane.first_open || named_ids.contains(&id))
+                {
+                    assembly.delay_pulls(self.duplicate_age.get_delay_us(now_us));
                     assembly.pull_missing(|| false, context, outbox);
+                }
+                if completed.last() == Some(&id) {
+                    lane.slot_bytes.add_bytes(
+                        batch.compute_block_bytes(context),
+                        context.timeouts.block_interval_us,
+                        context,
+                    );
                 }
             }
         }
         completed
     }
 
-    /// Acknowledges the complete batches of each lane in their order, at the rate that the disk allows.
-    pub fn send_acknowledgements(
-        &mut self,
-        disk_bytes_per_ms: Option<u64>,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
-        loop {
-            let next_batches = self.lanes.values().filter_map(|lane| {
-                let batch = lane.batches.get(&lane.held_tip.checked_add(1)?.max(lane.first_open))?;
-                batch.transactions.is_some().then_some(batch)
-            });
-            let Some(oldest) = next_batches.min_by_key(|batch| batch.dropped_at_us) else { return };
-            if !outbox.timers.poll(self.disk_idle_at_us) {
-                return;
-            }
-            let (header, id) = (&oldest.signed.header, oldest.signed.header.id);
-            let sync_us =
-                disk_bytes_per_ms.map_or(0, |rate| u64::from(header.layout.body_bytes) * 1000 / rate.max(1));
-            self.disk_idle_at_us =
-                context.get_deadline_us((sync_us * 100 / SYNC_PERCENT).min(context.timeouts.view_us));
-            if header.needs_acknowledgement {
-                outbox.send([id.source], Message::Lane(LaneMessage::Acknowledgement(id.sequence)));
-            }
-            self.lanes.entry(id.source).and_modify(|lane| lane.held_tip = id.sequence);
-        }
+    /// Among the complete batches that follow the acknowledged ones of their lane.
+    pub fn find_oldest_unacknowledged(&self) -> Option<&Batch> {
+        let next_batches = self
+            .lanes
+            .values()
+            .filter_map(|lane| lane.batches.get(&(lane.acknowledged_tip + 1).max(lane.first_open)));
+        next_batches.filter(|batch| batch.entries.is_some()).min_by_key(|batch| batch.progress_at_us)
+    }
+
+    pub fn mark_acknowledged(&mut self, id: BatchId) {
+        self.lanes.entry(id.source).and_modify(|lane| lane.acknowledged_tip = id.sequence);
+    }
+
+    /// Returns the last acknowledged batch of the lane of `id`, unless it precedes `id`.
+    pub fn find_acknowledged_tip(&self, id: BatchId) -> Option<BatchId> {
+        let sequence = self.lanes.get(&id.source)?.acknowledged_tip;
+        (sequence >= id.sequence).then_some(BatchId { sequence, ..id })
     }
 
     /// Settles the batches that the final `block` has completed or outlived.
@@ -278,116 +416,41 @@ impl Store {
             (chain.read_transaction_index(), context.config.slots.get_time_ms(block.header.slot));
         let open_expiries_ms =
             slot_time_ms + 1..=slot_time_ms.max(context.now.wall_us / 1000) + MAX_BLOCK_EXPIRY_MS;
-        let is_settled = |(id, Transaction { expires_at_ms, .. }): &&(Hash, Transaction)| {
-            !open_expiries_ms.contains(expires_at_ms) || index.get_height(id, *expires_at_ms).is_some()
+        let is_settled = |(id, entry): &&(Hash, LaneEntry)| {
+            let expires_at_ms = entry.transaction.expires_at_ms;
+            !open_expiries_ms.contains(&expires_at_ms) || index.get_height(id, expires_at_ms).is_some()
         };
         for lane in self.lanes.values_mut() {
-            while let Some(Batch { transactions: Some(transactions), settled_count, .. }) =
+            let previous_position = lane.get_open_position();
+            while let Some(Batch { entries: Some(entries), settled_count, .. }) =
                 lane.batches.get_mut(&lane.first_open)
             {
-                *settled_count += transactions[*settled_count..].iter().take_while(is_settled).count();
-                if *settled_count < transactions.len() {
+                *settled_count += entries[*settled_count..].iter().take_while(is_settled).count();
+                if *settled_count < entries.len() {
                     break;
                 }
                 lane.settle_below(lane.first_open + 1, context);
             }
+            let is_old = |batch: &Batch| {
+                batch.progress_at_us + context.timeouts.get_overdue_us() <= context.now.monotonic_us
+            };
+            lane.is_backlogged = lane.get_open_position() != previous_position
+                && lane.iter_open_batches().next().is_some_and(is_old);
         }
     }
 
-    /// Chooses the transactions of a valid child of `parent` at `slot_time_ms`. If not all fit, the lanes get equal
-    /// parts of the block. Each lane contributes a prefix of what no block holds, which keeps the order of each client.
-    pub fn select_cut(
-        &self,
-        parent: &Block,
-        slot_time_ms: u64,
-        max_bytes: usize,
-        max_work: Work,
-        chain: &Chain,
-        context: &Context,
-    ) -> Vec<CutPart> {
-        let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
-        let is_eligible = |&Candidate { id, transaction, .. }: &Candidate| {
-            is_includable(transaction.expires_at_ms, slot_time_ms)
-                && !pending_ids.contains(id)
-                && index.get_height(id, transaction.expires_at_ms).is_none()
-        };
-        let lanes = self.lanes.iter().filter(|(source, _)| !self.has_withheld(**source));
-        let mut lanes =
-            Vec::from_iter(lanes.map(|(_, lane)| Vec::from_iter(lane.iter_available().filter(is_eligible))));
-        lanes.retain(|lane| !lane.is_empty());
-        // What a small lane leaves of its part goes to the larger ones.
-        lanes.sort_by_cached_key(|lane| {
-            lane.iter().map(|candidate| candidate.transaction.get_encoded_size()).sum::<usize>()
-        });
-        // If a lane's part is too small for its next transaction, that fits when the lane has its turn to go first.
-        if let Some(index) = (parent.header.height as usize).checked_rem(lanes.len())
-            && (lanes[index][0].gas > max_work.gas / lanes.len() as u64
-                || max_work.transaction_count < lanes.len() as u64)
-        {
-            lanes[..=index].rotate_right(1);
-        }
-        let (mut parts, mut selected_ids) = (Vec::<CutPart>::new(), HashSet::<_, IdHasher>::default());
-        let max_count = context.config.get_max_transaction_count().min(max_work.transaction_count as usize);
-        let (mut body_bytes, mut free_gas) = (0, max_work.gas);
-        for (lane_count, lane) in (1..=lanes.len()).rev().zip(lanes) {
-            let end_bytes = body_bytes + (max_bytes - body_bytes) / lane_count;
-            let end_count = selected_ids.len() + (max_count - selected_ids.len()).div_ceil(lane_count);
-            let end_free_gas = free_gas - free_gas / lane_count as u64;
-            let end_part_count = parts.len() + (Cut::MAX_PART_COUNT - parts.len()) / lane_count;
-            for Candidate { part, id, transaction, gas } in lane {
-                // Validators may differ in their limits.
-                let (size, gas) = (transaction.get_encoded_size(), gas.min(max_work.gas));
-                if body_bytes >= end_bytes
-                    || body_bytes + size > max_bytes
-                    || free_gas < end_free_gas.max(gas)
-                    || selected_ids.len() >= end_count
-                    || parts.len() >= end_part_count
-                {
-                    break;
-                }
-                if selected_ids.insert(id) {
-                    (body_bytes, free_gas) = (body_bytes + size, free_gas - gas);
-                    match parts.last_mut() {
-                        Some(last) if (last.id, last.indices.end) == (part.id, part.indices.start) => {
-                            last.indices.end += 1
-                        }
-                        _ => parts.push(part),
-                    }
-                }
-            }
-        }
-        parts
+    /// Returns `None` while the batch of `part` is incomplete, or is not the one that it names.
+    pub fn resolve_part(&self, part: &CutPart) -> Option<&[(Hash, LaneEntry)]> {
+        let batch =
+            self.get_batch(part.id).filter(|batch| batch.signed.get_fingerprint() == part.fingerprint)?;
+        batch.entries.as_ref()?.get(part.indices.start as usize..part.indices.end as usize)
     }
 
-    /// Returns the transactions of `parts`, or `None` while a batch is incomplete or lacks the named indices.
     pub fn resolve_parts<'a>(
         &'a self,
         parts: &[CutPart],
     ) -> Option<impl Iterator<Item = (Hash, &'a Transaction)> + use<'a>> {
-        let resolve_part = |CutPart { id, indices }: &CutPart| {
-            self.get_batch(*id)?.transactions.as_ref()?.get(indices.start as usize..indices.end as usize)
-        };
-        let slices = parts.iter().map(resolve_part).collect::<Option<Vec<_>>>()?;
-        Some(slices.into_iter().flatten().map(|(id, transaction)| (*id, transaction)))
-    }
-
-    /// Asks `proposer` to announce the batches of its `cut` of which nothing has arrived.
-    pub fn query_unknown_batches(
-        &mut self,
-        cut: &Cut,
-        proposer: ValidatorIndex,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
-        for &CutPart { id, .. } in &cut.parts {
-            if self.get_batch(id).is_none() && !self.is_queried(id) {
-                self.queries.insert(id, (proposer, context.now.monotonic_us));
-                let stripes = StripeSet::below(MAX_STRIPE_COUNT);
-                outbox.send(
-                    [proposer],
-                    Message::Lane(LaneMessage::StripeRequest { id, stripes, is_query: true }),
-                );
-            }
-        }
+        let slices = parts.iter().map(|part| self.resolve_part(part)).collect::<Option<Vec<_>>>()?;
+        Some(slices.into_iter().flatten().map(|(id, entry)| (*id, &entry.transaction)))
     }
 }

@@ -1,0 +1,91 @@
+//! Acknowledges the complete batches of each lane in their order, at the rate that the disk allows.
+
+use std::collections::BTreeMap;
+
+use tiercert_types::ValidatorIndex;
+
+use super::store::Store;
+use crate::{
+    message::{Acknowledgement, BatchId, LaneMessage, Message},
+    overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
+};
+
+/// The part of the time for which the acknowledged bytes may occupy the disk. Voters sync them within the round.
+const SYNC_PERCENT: u64 = 40;
+/// In a large set, the acknowledgements of this long share one message.
+const INTERVAL_US: u64 = 20_000;
+/// One faulty combiner then hides no acknowledgement.
+const COMBINER_COUNT: usize = 2;
+
+#[derive(Default)]
+pub struct Acknowledger {
+    /// The monotonic time at which the disk would have synced the acknowledged batches.
+    disk_idle_at_us: u64,
+    /// By recipient, and then by validator and source.
+    unsent: BTreeMap<ValidatorIndex, BTreeMap<[ValidatorIndex; 2], Acknowledgement>>,
+    send_at_us: u64,
+}
+
+/// Whether acknowledgements pass through combiners, so that no source is connected to all validators.
+pub fn uses_combiners(context: &Context) -> bool {
+    context.config.validator_count >= LARGE_SET_SIZE
+}
+
+/// The members of this validator's shard that pass on acknowledgements.
+pub fn list_combiners(context: &Context) -> Vec<ValidatorIndex> {
+    context.select(&context.get_current_roles().shards[context.config.shard].combiners, 0, COMBINER_COUNT)
+}
+
+impl Acknowledger {
+    /// Returns whether it is the first to wait.
+    pub fn queue_acknowledgement(
+        &mut self,
+        recipient: ValidatorIndex,
+        acknowledgement: Acknowledgement,
+    ) -> bool {
+        let was_empty = self.unsent.is_empty();
+        let key = [acknowledgement.validator, acknowledgement.id.source];
+        self.unsent.entry(recipient).or_default().insert(key, acknowledgement);
+        was_empty
+    }
+
+    pub fn acknowledge_batch(&mut self, id: BatchId, store: &Store, context: &Context) {
+        let repair_wait_us = store.get_repair_wait_us(context) as u32;
+        let acknowledgement = Acknowledgement { validator: context.config.index, id, repair_wait_us };
+        for recipient in if uses_combiners(context) { list_combiners(context) } else { vec![id.source] } {
+            self.queue_acknowledgement(recipient, acknowledgement);
+        }
+    }
+
+    pub fn acknowledge_complete_batches(
+        &mut self,
+        disk_bytes_per_ms: Option<u64>,
+        store: &mut Store,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        while let Some(batch) = store.find_oldest_unacknowledged() {
+            let (header, id) = (&batch.signed.header, batch.signed.header.id);
+            let sync_us =
+                disk_bytes_per_ms.map_or(0, |rate| u64::from(header.layout.body_bytes) * 1000 / rate);
+            let due_at_us = self.disk_idle_at_us.max(batch.progress_at_us) + sync_us * 100 / SYNC_PERCENT;
+            if !outbox.timers.poll(due_at_us) {
+                return;
+            }
+            self.disk_idle_at_us = due_at_us;
+            store.mark_acknowledged(id);
+            self.acknowledge_batch(id, store, context);
+        }
+    }
+
+    pub fn send_due(&mut self, context: &Context, outbox: &mut Outbox) {
+        if self.unsent.is_empty() || !outbox.timers.poll(self.send_at_us) {
+            return;
+        }
+        self.send_at_us = if uses_combiners(context) { context.get_deadline_us(INTERVAL_US) } else { 0 };
+        for (recipient, acknowledgements) in std::mem::take(&mut self.unsent) {
+            let message = LaneMessage::Acknowledgements(acknowledgements.into_values().collect());
+            outbox.send([recipient], Message::Lane(message));
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! As one of the next proposers, holds the [offers](super::offers) of sources and of entry validators.
+
+use std::collections::BTreeMap;
+
+use tiercert_types::{ValidatorIndex, View};
+
+use super::{
+    closing::MAX_LOOKAHEAD_VIEWS,
+    stream::{StreamReceiver, get_memory_bytes},
+};
+use crate::{
+    chain::Chain,
+    data::sources::is_source,
+    message::{LaneEntry, Segment},
+    overlay::context::Context,
+};
+
+/// For its own stream and those that it passes on. Any other validator has one.
+const MAX_SOURCE_STREAM_COUNT: usize = 4;
+/// The memory for each stream of a source, and again for those of all other validators, in multiples of `max_block_bytes`.
+const BLOCK_COUNT: usize = 2;
+/// A correct source offers less.
+const MAX_STREAM_BYTES: usize = 2 << 20;
+
+pub struct Stream {
+    /// The sender of the first segment that arrived.
+    owner: ValidatorIndex,
+    view: View,
+    /// A source has that of a region.
+    weight: usize,
+    receiver: StreamReceiver,
+    room_bytes: usize,
+    entries: Vec<LaneEntry>,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    streams: BTreeMap<u64, Stream>,
+}
+
+impl Inbox {
+    pub fn insert_offer(
+        &mut self,
+        sender: ValidatorIndex,
+        segment: Segment,
+        view: View,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        if view + 1 < chain.get_view() || view > chain.get_view() + 2 * MAX_LOOKAHEAD_VIEWS {
+            return;
+        }
+        if !self.streams.contains_key(&segment.stream_id) {
+            self.open_stream(sender, segment.stream_id, view, context);
+        }
+        let stream = self.streams.get_mut(&segment.stream_id).expect("the stream was opened");
+        let entries = stream.receiver.insert_segment(segment, stream.room_bytes);
+        stream.room_bytes = stream.room_bytes.saturating_sub(entries.iter().map(get_memory_bytes).sum());
+        stream.entries.extend(entries);
+    }
+
+    /// Replaces the oldest stream of an `owner` that has too many.
+    fn open_stream(&mut self, owner: ValidatorIndex, stream_id: u64, view: View, context: &Context) {
+        let (config, topology) = (&context.config, &context.config.topology);
+        let max_bytes = BLOCK_COUNT * config.parameters.max_block_bytes;
+        let (max_count, weight, room_bytes) = if is_source(owner, &context.get_current_roles(), topology) {
+            (MAX_SOURCE_STREAM_COUNT, topology.get_mean_region_size(), max_bytes)
+        } else {
+            (1, 1, max_bytes / config.validator_count)
+        };
+        let owned = self.streams.iter().filter(|(_, stream)| stream.owner == owner);
+        if owned.clone().count() >= max_count
+            && let Some((&oldest_id, _)) = owned.min_by_key(|(_, stream)| stream.view)
+        {
+            self.streams.remove(&oldest_id);
+        }
+        let (receiver, entries, room_bytes) =
+            (StreamReceiver::default(), Vec::new(), room_bytes.min(MAX_STREAM_BYTES));
+        self.streams.insert(stream_id, Stream { owner, view, weight, receiver, room_bytes, entries });
+    }
+
+    pub fn remove_old_streams(&mut self, chain: &Chain) {
+        self.streams.retain(|_, stream| stream.view + 1 >= chain.get_view());
+    }
+
+    /// Iterates over the weight and the entries of each stream. The streams of one owner divide its weight.
+    pub fn iter_streams(&self) -> impl Iterator<Item = (usize, &[LaneEntry])> {
+        let mut stream_counts = BTreeMap::<_, usize>::new();
+        self.streams.values().for_each(|stream| *stream_counts.entry(stream.owner).or_default() += 1);
+        self.streams
+            .values()
+            .map(move |stream| (stream.weight.div_ceil(stream_counts[&stream.owner]), &stream.entries[..]))
+    }
+}

@@ -1,0 +1,147 @@
+//! As a source, signs and sends batches within the congestion window, and tells the proposers what a quorum holds.
+
+use std::sync::Arc;
+
+use tiercert_types::{ValidatorIndex, View};
+
+use super::{acknowledger::uses_combiners, payload::encode_payload, store::Store, window::Window};
+use crate::{
+    chain::Chain,
+    coding::StripeLayout,
+    data::{assembly::Assembly, sources::count_batch_relays, tree::plan_transits},
+    keys::Signer,
+    message::{BatchHeader, BatchId, LaneEntry, LaneMessage, Message, Sequence},
+    overlay::{context::Context, outbox::Outbox},
+    time::Timers,
+};
+
+/// A batch ends with the transaction that reaches this size.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// The proposers of this many views get the tip.
+pub const INFORMED_VIEW_COUNT: u64 = 3;
+
+/// Returns the most that a batch takes of a block's `limit`: half of its lane's part.
+pub fn scale_to_batch(limit: usize, context: &Context) -> usize {
+    limit.div_ceil(2 * context.config.topology.region_count)
+}
+
+pub fn get_max_batch_bytes(context: &Context) -> usize {
+    MAX_BATCH_BYTES.min(scale_to_batch(context.config.parameters.max_block_bytes, context))
+}
+
+pub struct Publisher {
+    pub window: Window,
+    signer: Signer,
+    last_sequence: Option<Sequence>,
+    /// The last batch that was in flight while the lane was limited.
+    limited_tip: Sequence,
+    /// The view, the `quorum_tip` and the `limited_tip` of the last message to the proposers.
+    reported: (View, Sequence, Sequence),
+    /// The monotonic time of the last repeated announcement.
+    announced_at_us: u64,
+}
+
+impl Publisher {
+    pub fn new(signer: Signer) -> Self {
+        let (window, last_sequence, limited_tip, reported, announced_at_us) = Default::default();
+        Self { window, signer, last_sequence, limited_tip, reported, announced_at_us }
+    }
+
+    pub fn compute_full_batch_bytes(&self, context: &Context) -> usize {
+        self.window.get_full_batch_bytes(context).min(get_max_batch_bytes(context))
+    }
+
+    /// Limits the lane if the blocks have fallen behind it.
+    pub fn poll_room(
+        &mut self,
+        batch_bytes: usize,
+        store: &mut Store,
+        context: &Context,
+        timers: &mut Timers,
+    ) -> bool {
+        if store.is_own_lane_full(context) {
+            self.window.limit_lane(context);
+            return false;
+        }
+        if store.is_own_lane_capped(context) {
+            timers.start(context.timeouts.local_us);
+            return false;
+        }
+        self.window.has_room_for(batch_bytes, context)
+    }
+
+    pub fn poll(&mut self, store: &mut Store, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        let (Some(last_sequence), config, view) = (self.last_sequence, &context.config, chain.get_view())
+        else {
+            return;
+        };
+        let first_open = store.get_lane(config.index).map_or(Sequence::MAX, |lane| lane.first_open);
+        let (own_bytes, mean_bytes) = store.compare_lane_bytes(context);
+        self.window.set_target(own_bytes, mean_bytes);
+        self.window.detect_queueing(context, &mut outbox.timers);
+        // A final batch needs no acknowledgement.
+        self.window.release_through(first_open.saturating_sub(1), context);
+        if self.window.is_limited(context) {
+            self.limited_tip = last_sequence;
+        }
+        let (quorum_tip, limited_tip) = (self.window.quorum_tip, self.limited_tip);
+        if first_open <= limited_tip && self.reported != (view, quorum_tip, limited_tip) {
+            self.reported = (view, quorum_tip, limited_tip);
+            let proposers = (0..INFORMED_VIEW_COUNT).map(|offset| chain.get_proposer(view + offset));
+            outbox.send(proposers, Message::Lane(LaneMessage::Tip { quorum_tip, limited_tip }));
+        }
+        if !uses_combiners(context) {
+            self.announce_overdue_batch(store, context, outbox);
+        }
+    }
+
+    /// Recovers from lost stripes and acknowledgements.
+    fn announce_overdue_batch(&mut self, store: &mut Store, context: &Context, outbox: &mut Outbox) {
+        if let Some((sequence, sent_at_us)) = self.window.get_oldest()
+            && outbox.timers.poll(sent_at_us.max(self.announced_at_us) + context.timeouts.inclusion_us)
+            && let Some(batch) = store.get_batch_mut(BatchId { source: context.config.index, sequence })
+        {
+            self.announced_at_us = context.now.monotonic_us;
+            let validators = ValidatorIndex::iter_all(context.config.validator_count);
+            let recipients =
+                validators.filter(|&peer| !self.window.has_acknowledged(peer, sequence)).collect();
+            batch.assembly.announce_held(recipients, context, outbox);
+        }
+    }
+
+    pub fn publish_batch(
+        &mut self,
+        entries: Vec<LaneEntry>,
+        store: &mut Store,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let config = &context.config;
+        // The wall clock orders the batches of a restarted source after its earlier ones.
+        let sequence = self.last_sequence.unwrap_or(context.now.wall_us) + 1;
+        let own_lane = store.get_lane(config.index).filter(|_| self.last_sequence.is_some());
+        self.last_sequence = Some(sequence);
+        let payload = encode_payload(entries);
+        let (layout, stripes) =
+            StripeLayout::encode_batch(&payload, &config.parameters, count_batch_relays(&config.topology));
+        self.window.record_batch(sequence, payload.len(), context);
+        let header = BatchHeader {
+            id: BatchId { source: config.index, sequence },
+            view: chain.get_view(),
+            first_open: own_lane.map_or(sequence, |lane| lane.first_open.min(sequence)),
+            is_limited: self.window.is_limited(context),
+            layout,
+            transits: plan_transits(chain, context)
+                .iter()
+                .map(|transit| [transit.via, transit.destination])
+                .collect(),
+            absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
+        };
+        let signed = Arc::new(self.signer.sign_batch(header, config.epoch));
+        let mut assembly = Assembly::for_batch(signed.clone(), &store.spreads, context);
+        assembly.start_upload(stripes, context, outbox);
+        store.insert_batch(signed, assembly, context);
+    }
+}

@@ -1,0 +1,113 @@
+//! As a source, receives the streams of entry validators, serves them equally, and tells each what it has taken.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiercert_types::ValidatorIndex;
+
+use super::{
+    fair_queue::FairQueue,
+    stream::{StreamReceiver, get_memory_bytes},
+};
+use crate::{
+    message::{LaneEntry, LaneMessage, Message, Segment},
+    overlay::{context::Context, outbox::Outbox},
+};
+
+/// The memory for waiting transactions, in multiples of `max_block_bytes`.
+const BLOCK_COUNT: usize = 8;
+
+#[derive(Default)]
+struct Stream {
+    stream_id: u64,
+    receiver: StreamReceiver,
+    taken_count: u64,
+    /// Whether its sender gets a receipt for each entry that is taken, until none of them waits.
+    is_subscribed: bool,
+    received_at_us: u64,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    /// Each with its stream's id.
+    entries: FairQueue<ValidatorIndex, (u64, LaneEntry)>,
+    streams: BTreeMap<ValidatorIndex, Stream>,
+    due_receipts: BTreeSet<ValidatorIndex>,
+    /// The monotonic time of the latest message.
+    pub received_at_us: u64,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.due_receipts.is_empty()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.entries.get_total_bytes()
+    }
+
+    /// Returns `None` for a late message of an earlier stream. A lower id is new only after a pause, which a restart with a
+    /// corrected clock implies.
+    fn find_stream(
+        &mut self,
+        sender: ValidatorIndex,
+        stream_id: u64,
+        context: &Context,
+    ) -> Option<&mut Stream> {
+        let (stream, now_us) = (self.streams.entry(sender).or_default(), context.now.monotonic_us);
+        if stream_id > stream.stream_id
+            || (stream_id < stream.stream_id && stream.received_at_us + context.timeouts.view_us <= now_us)
+        {
+            *stream = Stream { stream_id, ..Stream::default() };
+        }
+        (stream_id == stream.stream_id).then_some(())?;
+        (stream.received_at_us, self.received_at_us) = (now_us, now_us);
+        Some(stream)
+    }
+
+    pub fn request_receipt(&mut self, sender: ValidatorIndex, stream_id: u64, context: &Context) {
+        if let Some(stream) = self.find_stream(sender, stream_id, context) {
+            stream.is_subscribed = true;
+            self.due_receipts.insert(sender);
+        }
+    }
+
+    /// Returns the encoded size of the new entries.
+    pub fn insert_segment(&mut self, sender: ValidatorIndex, segment: Segment, context: &Context) -> usize {
+        // Half of the memory is reserved in equal parts, so that no sender displaces another.
+        let half_bytes = BLOCK_COUNT * context.config.parameters.max_block_bytes / 2;
+        let reserved_bytes = half_bytes / context.config.validator_count;
+        let own_room_bytes = reserved_bytes.saturating_sub(self.entries.get_flow_bytes(sender));
+        let room_bytes = half_bytes.saturating_sub(self.entries.get_total_bytes()).max(own_room_bytes);
+        let stream_id = segment.stream_id;
+        let Some(stream) = self.find_stream(sender, stream_id, context) else { return 0 };
+        let room_bytes = if stream.receiver.is_next(&segment) { room_bytes } else { reserved_bytes };
+        let entries = stream.receiver.insert_segment(segment, room_bytes);
+        let byte_count = entries.iter().map(|entry| entry.transaction.get_encoded_size()).sum();
+        for entry in entries {
+            self.entries.push(sender, get_memory_bytes(&entry), (stream_id, entry));
+        }
+        byte_count
+    }
+
+    pub fn take_entry(&mut self) -> Option<LaneEntry> {
+        let (sender, (stream_id, entry)) = self.entries.pop_with_flow()?;
+        if let Some(stream) = self.streams.get_mut(&sender).filter(|stream| stream.stream_id == stream_id) {
+            stream.taken_count += 1;
+            self.due_receipts.extend(stream.is_subscribed.then_some(sender));
+        }
+        Some(entry)
+    }
+
+    pub fn send_receipts(&mut self, is_limited: bool, outbox: &mut Outbox) {
+        for sender in std::mem::take(&mut self.due_receipts) {
+            let Some(Stream { stream_id, taken_count, is_subscribed, .. }) = self.streams.get_mut(&sender)
+            else {
+                continue;
+            };
+            *is_subscribed = self.entries.get_flow_bytes(sender) > 0;
+            let receipt =
+                LaneMessage::Receipt { stream_id: *stream_id, taken_count: *taken_count, is_limited };
+            outbox.send([sender], Message::Lane(receipt));
+        }
+    }
+}
