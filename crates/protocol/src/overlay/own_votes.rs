@@ -57,15 +57,13 @@ pub fn is_repeated(statement: &Statement, chain: &Chain) -> bool {
         })
 }
 
-/// Returns the aggregators of `view` if this validator is a combiner that does not reach the other, active one of its shard.
-/// Their sums then overlap, and each lacks the other's vote, which a quorum may need.
+/// Returns the aggregators of `view` if the quorum may need this validator's vote, and it avoids an active combiner of its
+/// shard. The sums of a shard then overlap, so an aggregator can use only one of them, which may lack that vote.
 fn list_direct_aggregators(view: View, context: &Context) -> Vec<ValidatorIndex> {
     let (config, roles) = (&context.config, context.get_roles(view));
-    let mut combiners =
-        roles.shards[config.shard].combiners.iter().take(config.topology.get_combiner_count());
-    let is_link_cut = combiners.clone().any(|&combiner| combiner == config.index)
-        && combiners
-            .any(|&peer| context.failures.is_down(peer) && context.get_current_roles().active.contains(peer));
+    let is_link_cut = roles
+        .iter_combiners(config.shard)
+        .any(|peer| context.failures.is_down(peer) && context.get_current_roles().active.contains(peer));
     if !is_link_cut || !context.has_thin_margin() {
         return Vec::new();
     }

@@ -91,7 +91,11 @@ impl QuorumTally {
         }
         self.parts.insert(key, part);
         self.is_changed = true;
-        if let Some(origin) = origin.filter(|&origin| origin == context.config.topology.get_region(sender)) {
+        let region = context.config.topology.get_region(sender);
+        if origin.is_none() {
+            self.sums.entry(region).and_modify(|sum| sum.is_changed = true);
+        }
+        if let Some(origin) = origin.filter(|&origin| origin == region) {
             for destination in context.delays.iter_destinations(origin) {
                 let sum = self.sums.entry(origin).or_default();
                 sum.transmissions.entry(destination).or_default();
@@ -100,17 +104,28 @@ impl QuorumTally {
         }
     }
 
-    /// Chooses disjoint parts of `origin`, or of all regions, with at least `min_count` signers. It takes large ones
-    /// first, and those of suspected senders only if the others are too few.
+    /// Chooses disjoint parts of `origin`, or of all regions, with at least `min_count` signers. It first takes those
+    /// with the most signers whose own vote is not here, and those of suspected senders only if the others are too few.
     fn select_parts(
         &self,
         origin: Option<usize>,
         min_count: usize,
         context: &Context,
     ) -> Option<Vec<PartKey>> {
-        let mut parts: Vec<_> =
-            self.parts.iter().filter(|(key, _)| origin.is_none() || key.0 == origin).collect();
-        parts.sort_by_cached_key(|(key, part)| (Reverse(part.signers.count()), **key));
+        let get_region =
+            |&(region, sender): &PartKey| region.unwrap_or(context.config.topology.get_region(sender));
+        let mut parts: Vec<_> = self
+            .parts
+            .iter()
+            .filter(|(key, _)| origin.is_none_or(|origin| get_region(key) == origin))
+            .collect();
+        let direct_voters = parts.iter().filter(|(key, _)| key.0.is_none()).map(|(key, _)| key.1);
+        let direct_voters = Bitmap::from_indices(context.config.validator_count, direct_voters);
+        parts.sort_by_cached_key(|(key, part)| {
+            let mut signers = part.signers.clone();
+            signers.subtract(&direct_voters);
+            (Reverse((signers.count(), part.signers.count())), **key)
+        });
         [false, true].into_iter().find_map(|uses_suspected| {
             let (mut signers, mut keys) = (Bitmap::new(context.config.validator_count), Vec::new());
             for &(&key, part) in &parts {
