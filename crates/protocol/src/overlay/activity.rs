@@ -4,8 +4,8 @@
 //! came in time, and sends that aggregate to the next proposers, which verify it.
 //! No aggregator can claim a vote that was not cast.
 //!
-//! A region in which most validators are stopped or drained has no such aggregate. If none of it is active, its roles go
-//! to validators that do not answer. Its voters then send the proposers a vote of their own, as a *claim*.
+//! A region in which most validators are stopped or drained has no such aggregate. If few or none of it are active, its
+//! roles go to validators that may not reach the proposers. Its other voters then send the proposers a vote of their own, as a *claim*.
 
 use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
@@ -42,6 +42,14 @@ pub fn is_region_inactive(region: usize, context: &Context) -> bool {
     // The roles of a region go to its active members first.
     let roles = context.get_current_roles();
     !roles.active.contains(roles.regions[region].aggregators[0])
+}
+
+/// Whether `validator` is inactive, and the roles of its region are left to a minority that has no standby aggregator.
+pub fn is_claim_needed(validator: ValidatorIndex, context: &Context) -> bool {
+    let (topology, roles) = (&context.config.topology, context.get_current_roles());
+    let members = &topology.regions[topology.get_region(validator)];
+    let count_active = || members.iter().filter(|&&member| roles.active.contains(member)).count();
+    !roles.active.contains(validator) && count_active() <= topology.redundancy.min((members.len() - 1) / 2)
 }
 
 /// Returns the largest of `parts` of each shard.
@@ -182,7 +190,7 @@ impl Activity {
         received.push_front((chain.get_view(), votes));
     }
 
-    /// Takes the `vote` of `sender`, whose region is inactive. The first few claims suffice for its roles.
+    /// Takes the `vote` of `sender`, for which [`is_claim_needed`] holds. The first few claims suffice for its roles.
     pub fn handle_claim(
         &mut self,
         sender: ValidatorIndex,

@@ -42,7 +42,7 @@ use tiercert_types::{
 };
 
 use self::{
-    activity::{Activity, is_region_inactive},
+    activity::{Activity, is_claim_needed},
     aggregation::Aggregation,
     confirmation::Confirmations,
     connections::Connections,
@@ -153,9 +153,7 @@ impl Overlay {
         outbox: &mut Outbox,
     ) {
         if let Statement::Store { .. } = votes.statement {
-            if votes.aggregate.signers.contains(sender)
-                && is_region_inactive(self.config.topology.get_region(sender), context)
-            {
+            if votes.aggregate.signers.contains(sender) && is_claim_needed(sender, context) {
                 self.activity.handle_claim(sender, votes, chain, context, outbox);
             }
         } else if context
@@ -167,7 +165,7 @@ impl Overlay {
         }
     }
 
-    /// Sends the store vote of `permit` to the next proposers, if this validator's region has no active member.
+    /// Sends the store vote of `permit` to the next proposers, if no aggregator may report this validator.
     pub fn claim_activity(
         &self,
         permit: VotePermit,
@@ -177,7 +175,7 @@ impl Overlay {
         outbox: &mut Outbox,
     ) {
         let statement = permit.get_statement();
-        if matches!(statement, Statement::Store { .. }) && is_region_inactive(self.config.region, context) {
+        if matches!(statement, Statement::Store { .. }) && is_claim_needed(self.config.index, context) {
             let aggregate = build_single_aggregate(&self.config, self.config.index, signer.sign_vote(permit));
             let proposers = self.list_proposers(chain).into_iter().take(INFORMED_PROPOSER_COUNT);
             outbox.send(proposers, Message::Activity(Certificate { statement, aggregate }));
