@@ -37,6 +37,8 @@ pub struct Context {
     /// When the last message came from any peer, and from one of this region.
     pub heard_at_us: u64,
     pub region_heard_at_us: u64,
+    /// Likewise from one that shares this validator's host.
+    host_heard_at_us: u64,
     /// The nearest peer that answers while this region does not.
     gateway: Option<ValidatorIndex>,
     roles: RoleCache,
@@ -56,6 +58,7 @@ impl Context {
             shortest_round_trip: ShortestRoundTrip::default(),
             heard_at_us: 0,
             region_heard_at_us: 0,
+            host_heard_at_us: 0,
             gateway: None,
             roles: RoleCache::new(config.topology.clone()),
             seed,
@@ -106,6 +109,14 @@ impl Context {
         if self.config.is_region_member(sender) {
             (self.region_heard_at_us, self.gateway) = (self.heard_at_us, None);
         }
+        if self.config.shares_host(sender) {
+            self.host_heard_at_us = self.heard_at_us;
+        }
+    }
+
+    /// Whether only other hosts have sent messages lately, although the relays of this one pass on every block.
+    pub fn is_host_silent(&self) -> bool {
+        self.host_heard_at_us + self.timeouts.staleness_us < self.heard_at_us
     }
 
     /// Takes a `peer` that has answered a probe while this region has not.

@@ -57,7 +57,8 @@ pub fn select_host_source(block_hash: Hash, attempt: u32, context: &Context) -> 
     let (config, attempt) = (&context.config, attempt as usize);
     let sources =
         context.select(config.get_cell_members(), block_hash.0[0].into(), attempt.saturating_add(1));
-    sources.iter().all(|&peer| config.shares_host(peer)).then(|| sources[attempt / 2])
+    let is_usable = !context.is_host_silent() && sources.iter().all(|&peer| config.shares_host(peer));
+    is_usable.then(|| sources[attempt / 2])
 }
 
 struct Member {

@@ -53,7 +53,8 @@ fn iter_host_signers(
     context: &Context,
 ) -> impl Iterator<Item = ValidatorIndex> {
     // The certificate of a damaged height may be older than the same damage on the signers' disks.
-    let signers = chain.get_holders(height).filter(|_| height > chain.get_full_height());
+    let signers =
+        chain.get_holders(height).filter(|_| height > chain.get_full_height() && !context.is_host_silent());
     signers.into_iter().flat_map(Bitmap::iter_validators).filter(|&peer| context.config.shares_host(peer))
 }
 
