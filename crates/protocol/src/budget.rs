@@ -158,6 +158,7 @@ impl Budget {
             | ResendRequest { .. }
             | BlockEcho { is_query: true, .. }
             | ClockRequest { .. }
+            | DrainAnnouncement
             | RouteQuery { .. }
             | Routes { .. }
             | RecoveryRequest { .. } => {

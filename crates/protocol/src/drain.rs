@@ -8,12 +8,17 @@
 //! overlapping times, the trial that began last has run without all of them. Withholding a vote is always safe, and
 //! sending it later is no different from a delay in the network.
 
-use std::collections::VecDeque;
+mod objections;
+
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::seq::IteratorRandom;
 use tiercert_consensus::VotePermit;
-use tiercert_types::{DrainError, DrainState, Health, Height, NotReadyReason, Statement, View};
+use tiercert_types::{
+    DrainError, DrainState, Health, Height, NotReadyReason, Statement, ValidatorIndex, View,
+};
 
+use self::objections::Objections;
 use crate::{
     agreement::Permit,
     chain::Chain,
@@ -90,6 +95,10 @@ pub struct Drain {
     saved_height: Counter,
     /// The monotonic time of the next request of [`Self::pull_certificates`].
     pull_at_us: u64,
+    /// The peers to which the present drain was announced.
+    informed_peers: BTreeSet<ValidatorIndex>,
+    /// To the trials of peers.
+    objections: Objections,
 }
 
 /// The time between two blocks of a healthy chain. A view takes three hops, which may exceed a short interval.
@@ -101,6 +110,10 @@ fn get_block_period_us(timeouts: &Timeouts) -> u64 {
 /// That is a quarter of the time for which validators stay ready after a block was due.
 fn get_tolerance_us(timeouts: &Timeouts) -> u64 {
     (timeouts.staleness_us - timeouts.block_interval_us) / 4
+}
+
+fn get_trial_us(timeouts: &Timeouts) -> u64 {
+    TRIAL_US.max(TRIAL_BLOCK_COUNT * get_block_period_us(timeouts))
 }
 
 fn is_needed(permit: &Permit, chain: &Chain) -> bool {
@@ -128,6 +141,7 @@ impl Drain {
             let last_view = chain.get_view() + MAX_RELEASE_VIEW_COUNT;
             self.phase = Some(Phase::Releasing { roles: RoleRelease::default(), last_view });
             self.error = None;
+            self.informed_peers.clear();
         }
     }
 
@@ -147,7 +161,28 @@ impl Drain {
             self.resume_voting(DrainError::EpochEnded, outbox);
         }
         outbox.is_silent = self.phase.is_some();
-        Self { withheld: VecDeque::new(), store_vote: None, proven_view: Counter::default(), ..self }
+        Self { phase: self.phase, error: self.error, saved_height: self.saved_height, ..Self::default() }
+    }
+
+    /// Announces a running trial to `peer`, which has sent a message and so may depend on this validator.
+    pub fn inform_peer(&mut self, peer: ValidatorIndex, outbox: &mut Outbox) {
+        if self.get_state() == Some(DrainState::Draining) && self.informed_peers.insert(peer) {
+            outbox.send([peer], Message::DrainAnnouncement);
+        }
+    }
+
+    pub fn handle_announcement(&mut self, sender: ValidatorIndex, context: &Context) {
+        let timeouts = &context.timeouts;
+        let max_release_us =
+            MAX_RELEASE_VIEW_COUNT * (get_block_period_us(timeouts) + get_tolerance_us(timeouts));
+        let end_us = context.get_deadline_us(max_release_us + get_trial_us(timeouts));
+        self.objections.record_trial(sender, context.now.monotonic_us..end_us);
+    }
+
+    pub fn handle_objection(&mut self, sender: ValidatorIndex, outbox: &mut Outbox) {
+        if self.get_state() == Some(DrainState::Draining) {
+            self.resume_voting(DrainError::PeerNotReady { peer: sender }, outbox);
+        }
     }
 
     pub fn get_state(&self) -> Option<DrainState> {
@@ -214,7 +249,7 @@ impl Drain {
         let now_us = context.now.monotonic_us;
         self.proven_view.record_value(chain.get_tree().get_highest_view().0, now_us);
         self.saved_height.record_value(chain.get_highest_saved().0, now_us);
-        let Some(phase) = self.phase else { return };
+        let Some(phase) = self.phase else { return self.objections.poll(service.ready_until_us, outbox) };
         if matches!(phase, Phase::Trial { .. } | Phase::Finishing { .. }) {
             self.pull_certificates(chain, context, outbox);
         }
@@ -296,7 +331,7 @@ impl Drain {
             }
             Phase::Trial { started_at_us, first_height } => {
                 let period_us = get_block_period_us(&context.timeouts);
-                let duration_us = TRIAL_US.max(TRIAL_BLOCK_COUNT * period_us);
+                let duration_us = get_trial_us(&context.timeouts);
                 if !outbox.timers.poll(started_at_us + duration_us) {
                     return Ok(phase);
                 }

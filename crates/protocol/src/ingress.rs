@@ -348,6 +348,8 @@ impl Ingress<'_> {
             }
             Message::SpaceClaim => Message::SpaceClaim,
             Message::Shutdown => Message::Shutdown,
+            Message::DrainAnnouncement => Message::DrainAnnouncement,
+            Message::DrainObjection => Message::DrainObjection,
             Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
             Message::DiskRate { bytes_per_ms } => Message::DiskRate { bytes_per_ms },
             Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },

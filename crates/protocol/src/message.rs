@@ -501,6 +501,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         batch: ChunkBatch,
         hop: Hop,
     },
+    /// The sender has begun the trial of a drain.
+    DrainAnnouncement,
+    /// To a draining validator: the sender has begun to refuse its clients.
+    DrainObjection,
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

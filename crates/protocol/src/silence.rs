@@ -16,6 +16,7 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
         | Message::ClockRequest { .. }
         | Message::RecoveryRequest { .. }
         | Message::Nonce { .. }
+        | Message::DrainAnnouncement
         | Message::Lane(
             LaneMessage::Transactions { .. }
             | LaneMessage::ReceiptRequest { .. }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ValidatorIndex;
+
 /// How far a validator has been taken out of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -22,6 +24,8 @@ pub enum DrainError {
     Overdue { timeout_ms: u64 },
     #[error("without the validator, finality was so slow that requests were about to be refused")]
     ReadinessAtRisk,
+    #[error("without the validator, validator {peer} reported that it refused requests")]
+    PeerNotReady { peer: ValidatorIndex },
     #[error("without the validator, {block_count} blocks were saved, and at least {min_count} were expected")]
     LowRate { block_count: u64, min_count: u64 },
     #[error(

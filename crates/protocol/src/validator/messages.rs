@@ -70,8 +70,11 @@ impl Validator {
     }
 
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
-        if self.outbox.is_silent && sender != self.config.index && is_relay_request(&message) {
-            return;
+        if sender != self.config.index {
+            self.drain.inform_peer(sender, &mut self.outbox);
+            if self.outbox.is_silent && is_relay_request(&message) {
+                return;
+            }
         }
         if let Message::Vote { statement, .. } | Message::Votes(Certificate { statement, .. }) = message {
             self.agreement.equivocation.observe_vote(
@@ -176,6 +179,8 @@ impl Validator {
             Message::Certificate(certificate) => self.accept_certificate(&certificate, sender),
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
             Message::Shutdown => overlay.handle_shutdown(sender, chain),
+            Message::DrainAnnouncement => self.drain.handle_announcement(sender, context),
+            Message::DrainObjection => self.drain.handle_objection(sender, outbox),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],
                 Message::ProbeReply {

@@ -19,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "a97fb32d2ac69af850d63ac19dbbe8bd49786c3588a660b151bcc32cba2d6f54"),
+    (5, "6f725e1086472405c5c85457c8c080db80e95c30a264c9f2feb7436882b3047a"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -205,6 +205,8 @@ fn build_samples() -> Vec<Message> {
         Message::Chunks { batch: tiercert_dkg::ChunkBatch { height, chunks: Vec::new() }, hop: Hop::Shard },
         Message::SpaceClaim,
         Message::Shutdown,
+        Message::DrainAnnouncement,
+        Message::DrainObjection,
         Message::ProposalConfirmation { header: block.header.clone(), proof: Some(aggregate.clone()) },
         Message::BlockEcho { block_hash: block.hash, is_query: true },
         Message::NoncePath(path.clone()),

@@ -1,0 +1,47 @@
+//! Lets a validator fail the trial of a peer on which its own clients depend.
+//!
+//! The chain can do without a validator while another one, whose other links are cut, cannot. A draining validator
+//! announces its trial to every peer that sends it a message, which includes all that rely on it. Such a peer objects
+//! when it begins to refuse its clients.
+//!
+//! A faulty peer can thereby fail every trial. That stops nothing but the command, whose error names the peer.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tiercert_types::ValidatorIndex;
+
+use crate::{message::Message, overlay::outbox::Outbox};
+
+/// A validator objects to a trial that is announced this long after it was last ready, since an earlier
+/// trial may have caused that. One that has failed for longer depends on no draining peer.
+const MAX_FAILURE_AGE_US: u64 = 20_000_000;
+
+#[derive(Default)]
+pub struct Objections {
+    /// The peers that have announced a trial, with the monotonic times of that and of its latest end.
+    trials: BTreeMap<ValidatorIndex, Range<u64>>,
+    /// The monotonic time at which the last readiness of this validator ends or ended.
+    ready_until_us: Option<u64>,
+}
+
+impl Objections {
+    pub fn record_trial(&mut self, peer: ValidatorIndex, period_us: Range<u64>) {
+        self.trials.insert(peer, period_us);
+    }
+
+    pub fn poll(&mut self, ready_until_us: u64, outbox: &mut Outbox) {
+        let now_us = outbox.timers.now.monotonic_us;
+        if now_us < ready_until_us {
+            self.ready_until_us = Some(ready_until_us);
+        }
+        self.trials.retain(|_, period_us| now_us < period_us.end);
+        if let Some(ready_until_us) = self.ready_until_us.filter(|_| !self.trials.is_empty())
+            && outbox.timers.poll(ready_until_us)
+        {
+            let trials = self
+                .trials
+                .extract_if(.., |_, period_us| period_us.start < ready_until_us + MAX_FAILURE_AGE_US);
+            outbox.send(trials.map(|(peer, _)| peer), Message::DrainObjection);
+        }
+    }
+}
