@@ -1,7 +1,8 @@
 //! On every set of cut or slow links that tests `quorum_margin`, an operator drains each validator before stopping it.
 
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{development::Faults, get_fault_bound};
+use tiercert_types::{DrainError, development::Faults, get_fault_bound};
 
 use crate::{drain_operator::Operator, link_faults::*, support::*};
 
@@ -12,14 +13,11 @@ const OBSERVATION_US: u64 = 12_500 * MILLISECOND;
 /// Nine tenths of the slots of an observation.
 const MIN_BLOCK_COUNT: usize = 22;
 
-/// Longer refusals end the procedure: see [`service_returns_after_a_failed_trial_with_many_cut_links`].
-const MAX_CUT_LINK_REFUSAL_US: u64 = 20 * SECOND;
-
 /// Drains `candidates` in groups of `group_size`, and stops each that is drained. A failure halves the size, and the
 /// second failure of a single validator ends the procedure. Returns how many were stopped.
 ///
-/// Neither a drain that succeeds nor a stop may cause a refusal on a validator that served its clients at first. With
-/// [`Operator::allows_refusing_minority`], that holds for the median validator.
+/// Neither a drain that succeeds nor a stop may cause a refusal on a validator that served its clients at first.
+/// A failed drain may cause them for `MAX_REFUSAL_US`.
 fn drain_and_stop(
     operator: &mut Operator,
     candidates: impl IntoIterator<Item = ProcessId>,
@@ -32,12 +30,9 @@ fn drain_and_stop(
     let initial_times_us = operator.take_refusal_times_us();
     let take_refusal_us = |operator: &mut Operator| {
         let times_us = operator.take_refusal_times_us().into_iter().zip(&initial_times_us);
-        let mut times_us =
-            Vec::from_iter(times_us.filter(|(_, initial_us)| **initial_us == 0).map(|(time_us, _)| time_us));
-        times_us.sort_unstable();
-        let excused_count =
-            if operator.allows_refusing_minority { times_us.len().saturating_sub(1) / 2 } else { 0 };
-        times_us.into_iter().nth_back(excused_count).unwrap_or(0)
+        times_us
+            .filter(|(_, initial_us)| **initial_us == 0)
+            .fold(0, |max_us, (time_us, _)| time_us.max(max_us))
     };
     while !candidates.is_empty() && failure_count < 2 {
         let group = Vec::from_iter(candidates.iter().copied().take(group_size));
@@ -49,17 +44,13 @@ fn drain_and_stop(
             format!("{group:?} after {stopped:?}: {:?}", results.iter().find(|result| result.is_err()));
         let (mut refusal_us, mut max_refusal_us) = (take_refusal_us(operator), 0);
         if drained.len() < group.len() {
-            let has_cut_links = !operator.simulation.network.drop_rules.is_empty();
-            max_refusal_us = if has_cut_links { MAX_CUT_LINK_REFUSAL_US } else { MAX_REFUSAL_US };
+            max_refusal_us = MAX_REFUSAL_US;
             while refusal_us <= max_refusal_us {
                 operator.run_for(MAX_REFUSAL_US)?;
                 match take_refusal_us(operator) {
                     0 => break,
                     time_us => refusal_us += time_us,
                 }
-            }
-            if has_cut_links && refusal_us > max_refusal_us {
-                break;
             }
             group_size = group.len().div_ceil(2);
             if group.len() == 1 {
@@ -75,11 +66,6 @@ fn drain_and_stop(
             operator.run_for(OBSERVATION_US)?;
             let block_count = operator.simulation.get_chain().len() - first_count;
             let refusal_us = take_refusal_us(operator);
-            assert_no_regression(
-                "refusal_us",
-                refusal_us,
-                if initial_times_us.len() >= 100 { 9 * SECOND } else { 0 },
-            );
             assert_eq!(refusal_us, 0, "refusals after the stop of {description}");
             assert!(block_count >= MIN_BLOCK_COUNT, "{block_count} blocks after the stop of {description}");
             candidates.retain(|process| !drained.contains(process));
@@ -97,16 +83,13 @@ fn stop_in_sequence(
     drain_and_stop(&mut Operator::new(simulation), candidates, 1)
 }
 
-/// Begins with the first f of `candidates` at once, which takes less simulated time. With cut links, a minority may
-/// refuse: see [`drain_fails_for_the_only_peer_that_another_validator_reaches`].
+/// Begins with the first f of `candidates` at once, which takes less simulated time.
 fn stop_in_groups(
     simulation: Simulation,
     candidates: impl IntoIterator<Item = ProcessId>,
 ) -> Result<usize, Violation> {
     let fault_bound = get_fault_bound(simulation.processes.len());
-    let mut operator = Operator::new(simulation);
-    operator.allows_refusing_minority = !operator.simulation.network.drop_rules.is_empty();
-    drain_and_stop(&mut operator, candidates.into_iter().take(fault_bound), fault_bound)
+    drain_and_stop(&mut Operator::new(simulation), candidates.into_iter().take(fault_bound), fault_bound)
 }
 
 fn start_cluster_without_links(
@@ -255,17 +238,34 @@ fn stops_are_harmless_with_random_cut_links_in_a_small_set() -> TestResult {
     Ok(())
 }
 
-/// A known issue from 100 validators on: `journal/drain.md`.
+/// Returns how many validators were stopped.
+fn stop_with_random_cut_links(config: Config, probability: f64) -> Result<usize, Violation> {
+    let validator_count = config.regions.len();
+    let mut simulation = start_cluster(config)?;
+    cut_random_links(&mut simulation, probability);
+    stop_in_groups(simulation, (0..validator_count).step_by(3))
+}
+
 #[test]
-#[should_panic(expected = "refusals after the stop")]
-fn stops_are_harmless_with_random_cut_links_in_a_large_set() {
+fn stops_are_harmless_with_random_cut_links_in_a_large_set() -> TestResult {
     for (validator_count, probability) in
         [(17, 0.1), (22, 0.1), (22, 0.3), (31, 0.1), (31, 0.2), (49, 0.05), (100, 0.1)]
     {
-        let mut simulation = start_cluster(Config::new(validator_count)).unwrap();
-        cut_random_links(&mut simulation, probability);
-        stop_in_groups(simulation, (0..validator_count).step_by(3)).unwrap();
+        let stopped_count = stop_with_random_cut_links(Config::new(validator_count), probability)?;
+        assert!(2 * stopped_count > get_fault_bound(validator_count), "{stopped_count} of {validator_count}");
     }
+    Ok(())
+}
+
+/// The sums of a shard overlap, and the last drain leaves exactly t validators.
+#[test]
+fn stops_are_harmless_with_30_percent_of_the_links_cut() -> TestResult {
+    let mut stopped_count = 0;
+    for seed in 0..16 {
+        stopped_count += stop_with_random_cut_links(Config { seed, ..Config::new(22) }, 0.3)?;
+    }
+    assert!(stopped_count >= 6 * 16, "only {stopped_count} validators were stopped");
+    Ok(())
 }
 
 fn start_cluster_with_dropped_proofs() -> Result<Simulation, Violation> {
@@ -300,15 +300,25 @@ fn stops_are_harmless_if_t_validators_form_a_ring() -> TestResult {
     Ok(())
 }
 
-/// A known issue from 100 validators on: `journal/drain.md`.
 #[test]
-#[should_panic(expected = "refusals after the stop")]
-fn stops_are_harmless_if_every_validator_of_a_large_set_has_cut_links() {
-    for (validator_count, group_count) in [(130, 5), (160, 16)] {
-        let mut simulation = start_cluster(Config::new(validator_count)).unwrap();
-        cut_links_within_groups(&mut simulation, group_count);
-        stop_in_groups(simulation, (0..validator_count).step_by(3)).unwrap();
-    }
+fn stops_are_harmless_if_every_validator_of_a_large_set_has_cut_links() -> TestResult {
+    let mut simulation = start_cluster(Config::new(160))?;
+    cut_links_within_groups(&mut simulation, 16);
+    let stopped_count = stop_in_groups(simulation, (0..160).step_by(3))?;
+    assert!(2 * stopped_count > 53, "{stopped_count} validators were stopped");
+    Ok(())
+}
+
+/// The five groups are the hosts. Without a drain, all validators serve their clients.
+#[test]
+fn stops_are_harmless_if_no_validator_of_a_large_set_reaches_its_own_host() -> TestResult {
+    let mut operator = Operator::new(start_cluster(Config::new(130))?);
+    cut_links_within_groups(&mut operator.simulation, 5);
+    operator.run_for(5 * SECOND)?;
+    operator.take_refusal_times_us();
+    operator.run_for(5 * SECOND)?;
+    assert_eq!(operator.take_max_refusal_ms(), 0, "refusals without a drain");
+    drain_and_stop(&mut operator, (0..129).step_by(3), 43).map(drop)
 }
 
 #[test]
@@ -338,21 +348,34 @@ fn middle_of_a_line_is_not_drained() -> TestResult {
     Ok(())
 }
 
-/// A known issue: `journal/drain.md`. The others have a quorum without both.
+/// The others have a quorum without both. The second trial follows the first at once.
 #[test]
-#[should_panic(expected = "validator 6 refuses its clients")]
-fn drain_fails_for_the_only_peer_that_another_validator_reaches() {
-    let mut operator = Operator::new(start_cluster_without_links(7, &[6], &[0, 1, 2, 3, 4]).unwrap());
-    operator.run_for(20 * SECOND).unwrap();
-    wait_until_ready(&mut operator.simulation, &[6], 5 * SECOND).unwrap();
-    while operator.drain_validator(5).unwrap().is_err() && operator.simulation.get_time_us() < 200 * SECOND {
-        operator.run_for(5 * SECOND).unwrap();
-    }
+fn drain_fails_for_the_only_peer_that_another_validator_reaches() -> TestResult {
+    let mut operator = Operator::new(start_cluster_without_links(7, &[6], &[0, 1, 2, 3, 4])?);
+    operator.run_for(20 * SECOND)?;
+    wait_until_ready(&mut operator.simulation, &[6], 5 * SECOND)?;
     operator.take_refusal_times_us();
-    operator.run_for(OBSERVATION_US).unwrap();
+    for _ in 0..2 {
+        assert_eq!(operator.drain_validator(5)?, Err(DrainError::PeerNotReady { peer: to_index(6) }));
+    }
+    operator.run_for(OBSERVATION_US)?;
     let times_us = operator.take_refusal_times_us();
-    assert_no_regression("refusal_us of the others", times_us[..5].iter().sum(), 0);
-    assert_eq!(times_us[6], 0, "validator 6 refuses its clients");
+    assert!(times_us[..6] == [0; 6] && times_us[6] <= MAX_REFUSAL_US, "{times_us:?}");
+    Ok(())
+}
+
+/// Validator 6 hears nobody, and so refuses its clients with or without validator 5.
+#[test]
+fn validator_that_has_long_refused_its_clients_fails_no_drain() -> TestResult {
+    let mut operator = Operator::new(start_cluster_without_links(7, &[6], &[0, 1, 2, 3, 4, 5])?);
+    operator.run_for(30 * SECOND)?;
+    let objectors = record_messages(&mut operator.simulation, |sender, message| {
+        matches!(message, Message::DrainObjection).then_some(sender)
+    });
+    operator.simulation.inject_message(to_index(5), 6, Message::DrainAnnouncement);
+    operator.run_for(SECOND)?;
+    assert_eq!(*objectors.borrow(), [0; 0]);
+    Ok(())
 }
 
 /// Returns the longest refusals of the next `duration_us`, and checks that service returns with the links.
@@ -366,7 +389,8 @@ fn measure_refusals_before_repair_ms(mut operator: Operator, duration_us: u64) -
     refusal_ms
 }
 
-/// A known issue: `journal/drain.md`. Each quorum then needs validator 6, and finality stalls only after the trial.
+/// A known issue: `journal/drain.md`. Each quorum then needs validator 6, which as an aggregator forms most proofs itself.
+/// Finality stalls when another region forms the proof that precedes its turn.
 #[test]
 #[should_panic(expected = "refusals after a successful trial")]
 fn successful_trial_predicts_service_if_a_validator_gets_no_prepare_proofs() {
@@ -379,21 +403,4 @@ fn successful_trial_predicts_service_if_a_validator_gets_no_prepare_proofs() {
         0,
         "refusals after a successful trial"
     );
-}
-
-/// A known issue: `journal/drain.md`.
-#[test]
-#[should_panic(expected = "refusals long after a failed trial")]
-fn service_returns_after_a_failed_trial_with_many_cut_links() {
-    for seed in 0..16 {
-        let mut operator = Operator::new(start_cluster(Config { seed, ..Config::new(22) }).unwrap());
-        cut_random_links(&mut operator.simulation, 0.3);
-        operator.allows_refusing_minority = true;
-        drain_and_stop(&mut operator, (0..21).step_by(3), 7).unwrap();
-        assert_eq!(
-            measure_refusals_before_repair_ms(operator, OBSERVATION_US),
-            0,
-            "refusals long after a failed trial"
-        );
-    }
 }

@@ -13,8 +13,6 @@ pub struct Operator {
     pub simulation: Simulation,
     /// Runs before each sample, for faults and loads that change with time.
     pub apply_conditions: Box<dyn FnMut(&mut Simulation)>,
-    /// Whether a test accepts refusals on fewer than half of the validators.
-    pub allows_refusing_minority: bool,
     /// By process, for how long it has refused clients while it was running and not drained.
     refusal_times_us: Vec<u64>,
 }
@@ -22,12 +20,7 @@ pub struct Operator {
 impl Operator {
     pub fn new(simulation: Simulation) -> Self {
         let refusal_times_us = vec![0; simulation.processes.len()];
-        Self {
-            simulation,
-            apply_conditions: Box::new(|_| {}),
-            allows_refusing_minority: false,
-            refusal_times_us,
-        }
+        Self { simulation, apply_conditions: Box::new(|_| {}), refusal_times_us }
     }
 
     pub fn run_for(&mut self, duration_us: u64) -> TestResult {
