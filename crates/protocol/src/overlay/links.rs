@@ -14,6 +14,7 @@ use tiercert_types::{Bitmap, ValidatorIndex};
 
 use super::{
     context::Context,
+    failures::Failure,
     outbox::Outbox,
     sweep::{Sweep, compute_margin_reduction},
 };
@@ -53,8 +54,8 @@ fn is_reply_quick(sent_at_us: u64, context: &Context) -> bool {
 /// What is known of one peer in a small set.
 #[derive(Default)]
 struct Peer {
-    /// Whether this process has had any message from it, which takes a handshake in both directions.
-    is_heard: bool,
+    /// When this process last had a message from it, which takes a handshake in both directions.
+    heard_at_us: Option<u64>,
     missed_round_count: u32,
     /// From its latest reply.
     unreached_peers: Option<BTreeSet<ValidatorIndex>>,
@@ -115,12 +116,13 @@ impl Links {
 
     pub fn record_message(&mut self, sender: ValidatorIndex, context: &Context) {
         if !is_sampled(context) {
-            self.peers.entry(sender).or_default().is_heard = true;
+            self.peers.entry(sender).or_default().heard_at_us = Some(context.now.monotonic_us);
         }
     }
 
     fn is_reached(&self, index: ValidatorIndex, context: &Context) -> bool {
-        let is_reached = |peer: &Peer| peer.is_heard && peer.missed_round_count < UNREACHED_ROUND_COUNT;
+        let is_reached =
+            |peer: &Peer| peer.heard_at_us.is_some() && peer.missed_round_count < UNREACHED_ROUND_COUNT;
         index == context.config.index || self.peers.get(&index).is_some_and(is_reached)
     }
 
@@ -248,6 +250,17 @@ impl Links {
         self.is_isolated &= !round.is_passed();
     }
 
+    /// A peer that has sent nothing during a whole round is silent, also in a region from which no other peer answers.
+    fn record_missing_peers(&mut self, round: Round, outbox: &mut Outbox) {
+        for index in round.missing {
+            let peer = self.peers.entry(index).or_default();
+            peer.missed_round_count = peer.missed_round_count.saturating_add(1);
+            if !round.connected_peers.is_empty() && peer.heard_at_us < Some(round.started_at_us) {
+                outbox.report_failure(index, Failure::Silent);
+            }
+        }
+    }
+
     /// See [`Sweep::begin_round`] for `get_signed_time_us`.
     pub fn poll(
         &mut self,
@@ -275,10 +288,8 @@ impl Links {
             let round = self.build_round(term, peers.first(), context);
             let recipients = peers.into_iter().filter(|&peer| Some(peer) != round.first_peer);
             outbox.send(recipients, Message::Probe { sent_at_us: now_us });
-            let ended = self.round.replace(round).filter(|_| !is_sampled(context));
-            for peer in ended.into_iter().flat_map(|round| round.missing) {
-                let count = &mut self.peers.entry(peer).or_default().missed_round_count;
-                *count = count.saturating_add(1);
+            if let Some(ended) = self.round.replace(round).filter(|_| !is_sampled(context)) {
+                self.record_missing_peers(ended, outbox);
             }
         }
         self.sweep.poll(&mut outbox.timers);
