@@ -215,7 +215,7 @@ impl Neighbours {
             .partition(|&(peer, _)| context.config.shares_host(peer));
         let has_parent = self.last_query.is_some_and(|(_, reason)| reason.get_parent().is_some());
         let is_exclusive = !on_host.is_empty()
-            || context.now.monotonic_us < self.get_answer_deadline_us(context)
+            || (context.now.monotonic_us < self.get_answer_deadline_us(context) && !context.is_isolated())
             || (height > chain.get_full_height()
                 && (has_parent || has_host_signer(excluded, chain, context)));
         Holders { last_heights: if is_exclusive { on_host } else { in_region }, is_exclusive }
