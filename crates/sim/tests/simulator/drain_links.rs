@@ -366,15 +366,18 @@ fn drain_fails_for_the_only_peer_that_another_validator_reaches() -> TestResult 
 
 /// Validator 6 hears nobody, and so refuses its clients with or without validator 5.
 #[test]
-fn validator_that_has_long_refused_its_clients_fails_no_drain() -> TestResult {
-    let mut operator = Operator::new(start_cluster_without_links(7, &[6], &[0, 1, 2, 3, 4, 5])?);
-    operator.run_for(30 * SECOND)?;
-    let objectors = record_messages(&mut operator.simulation, |sender, message| {
+fn validator_that_has_long_refused_its_clients_objects_to_no_drain() -> TestResult {
+    let mut simulation = start_cluster(build_config(7, &[5]))?;
+    drop_traffic(&mut simulation, &Vec::from_iter(0..6), &[6], &Traffic::ALL);
+    let objectors = record_messages(&mut simulation, |sender, message| {
         matches!(message, Message::DrainObjection).then_some(sender)
     });
-    operator.simulation.inject_message(to_index(5), 6, Message::DrainAnnouncement);
-    operator.run_for(SECOND)?;
-    assert_eq!(*objectors.borrow(), [0; 0]);
+    for expected_objectors in [&[6][..], &[]] {
+        simulation.run_for(15 * SECOND)?;
+        simulation.inject_message(to_index(5), 6, Message::DrainAnnouncement);
+        simulation.run_for(SECOND)?;
+        assert_eq!(objectors.take(), expected_objectors);
+    }
     Ok(())
 }
 
