@@ -29,3 +29,11 @@ The transport key stays, because the leaver needs it to serve old validators tha
 
 It asks only the peers of its stored epoch, so it never learned of the end of that epoch. While it stores no block, it now asks its configured
 upstreams for the next epoch's start. If that verifies, it continues as a follower. The same task fetches a damaged `.epoch` file again.
+
+That needed an edit of the configuration, although the present members were dialling it. So a validator that stores no block and is connected to less than a
+quorum now admits up to four unknown callers as guests, and asks them too. It serves them nothing. Without this limit on when, any stranger could hold a connection.
+
+## How long leavers are served
+
+At first only the previous epoch was admitted. In a scenario with three changes, the followers whose upstreams had left two epochs earlier then refused 31% of
+all transactions. The latest leavers now stay admitted, as many as the set has members and at least 64.

@@ -7,6 +7,7 @@ mod calibrate;
 mod client;
 mod credentials;
 mod devnet;
+mod dkg;
 mod drain;
 mod exit;
 mod interrupt;
@@ -46,6 +47,8 @@ enum Command {
     Drain(drain::DrainArguments),
     /// Generate one validator's keys and its public roster entry.
     Keygen(setup::KeygenArguments),
+    /// Generate the threshold keys together with the other operators, and set this validator up.
+    Dkg(dkg::DkgArguments),
     /// As the trusted dealer, turn a roster into a genesis and the threshold shares.
     Genesis(setup::GenesisArguments),
     /// Write a follower's configuration, or a validator's with its first vote log, once.
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run_node(arguments),
         Command::Drain(arguments) => drain::run_drain(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),
+        Command::Dkg(arguments) => dkg::run_dkg(arguments),
         Command::Genesis(arguments) => setup::run_genesis(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::SetAddress(arguments) => setup::run_set_address(arguments),

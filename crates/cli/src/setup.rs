@@ -1,16 +1,20 @@
 //! `keygen`, `genesis`, `init` and `set-address`: the setup of a network whose operators keep their own keys.
 
-use std::{net::SocketAddr, path::PathBuf, time::SystemTime};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
 
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_config::{
     AddressChange, ApplicationConfig, ApplicationGenesisFile, CONFIG_FILE, ChainSettings, EntryLabels,
-    FollowerOptions, GENESIS_FILE, InitOptions, ROSTER_ENTRY_FILE,
+    FollowerOptions, GENESIS_FILE, InitOptions, Initialization, ROSTER_ENTRY_FILE,
 };
 use tiercert_dkg::RegionMargin;
-use tiercert_types::Parameters;
+use tiercert_types::{Genesis, Parameters};
 
 use crate::output::{print_json, print_line};
 
@@ -36,14 +40,12 @@ pub struct KeygenArguments {
     json: bool,
 }
 
+/// The options of `genesis` and `dkg`.
 #[derive(Args)]
-pub struct GenesisArguments {
+pub struct ChainArguments {
     /// Roster entries, one or more per file. Their order sets the validators' indices.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
-    roster: Vec<PathBuf>,
-    /// The directory that receives genesis.json and the secret shares/share-INDEX.key.
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    pub roster: Vec<PathBuf>,
     /// The Unix time of slot 0 [default: now].
     #[arg(long, value_name = "MS")]
     genesis_time_ms: Option<u64>,
@@ -58,13 +60,38 @@ pub struct GenesisArguments {
     max_delay_ms: u64,
     /// The CometBFT genesis of the ABCI application that every node runs. A chain cannot add one later.
     #[arg(long, value_name = "FILE")]
-    application_genesis: Option<PathBuf>,
+    pub application_genesis: Option<PathBuf>,
     /// Let nodes with `archives` delete all but this many recent blocks, at least those of 200 s [default: keep all].
     #[arg(long, value_name = "COUNT")]
     retain_blocks: Option<u64>,
     /// Allow baseline modes, emulated delays and fault injection through the HTTP API.
     #[arg(long)]
     development: bool,
+}
+
+impl ChainArguments {
+    pub fn create_settings(&self, default_time_ms: u64) -> anyhow::Result<ChainSettings> {
+        let application =
+            self.application_genesis.as_deref().map(ApplicationGenesisFile::read).transpose()?;
+        Ok(ChainSettings {
+            application: application.map(|file| file.build_settings()),
+            retain_blocks: self.retain_blocks,
+            genesis_time_ms: self.genesis_time_ms.unwrap_or(default_time_ms),
+            block_interval_ms: self.block_interval_ms,
+            share_width: self.share_width,
+            development: self.development,
+            parameters: Parameters { max_delay_ms: self.max_delay_ms, ..Parameters::default() },
+        })
+    }
+}
+
+#[derive(Args)]
+pub struct GenesisArguments {
+    #[command(flatten)]
+    chain: ChainArguments,
+    /// The directory that receives genesis.json and the secret shares/share-INDEX.key.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -84,30 +111,40 @@ pub struct InitArguments {
     /// Instead of --share: set up a follower of the nodes with these API URLs, the nearest first.
     #[arg(long = "upstream", num_args = 1.., value_name = "URL", conflicts_with = "share")]
     upstreams: Vec<String>,
-    /// The directory for votes and blocks [default: DIR/data].
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
-    /// The address that the peer listener binds [default: the port of the validator's genesis address].
-    #[arg(long, value_name = "IP:PORT")]
-    listen_address: Option<SocketAddr>,
-    /// The address that the HTTP API binds [default: 127.0.0.1:8600].
-    #[arg(long, value_name = "IP:PORT")]
-    api_address: Option<SocketAddr>,
-    /// Mark the data directory to keep every block, so that other nodes may prune.
-    #[arg(long)]
-    archive: bool,
+    /// With --upstream: set up a validator of the genesis that has no share, because it missed `dkg`.
+    #[arg(long, requires = "upstreams")]
+    without_share: bool,
+    /// On a chain with an application: the file that `dkg` or `genesis` was given.
+    #[arg(long, value_name = "FILE")]
+    application_genesis: Option<PathBuf>,
     #[command(flatten)]
-    application: ApplicationArguments,
+    node: NodeArguments,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
 }
 
+/// The options of `init` and `dkg`.
 #[derive(Args)]
-struct ApplicationArguments {
-    /// On a chain with an application: the file that the dealer passed to `genesis`.
-    #[arg(long, value_name = "FILE")]
-    application_genesis: Option<PathBuf>,
+pub struct NodeArguments {
+    /// The directory for votes and blocks [default: DIR/data].
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// The address that the peer listener binds [default: the port of the validator's genesis address].
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen_address: Option<SocketAddr>,
+    /// The address that the HTTP API binds [default: 127.0.0.1:8600].
+    #[arg(long, value_name = "IP:PORT")]
+    pub api_address: Option<SocketAddr>,
+    /// Mark the data directory to keep every block, so that other nodes may prune.
+    #[arg(long)]
+    pub archive: bool,
+    #[command(flatten)]
+    pub application: ApplicationArguments,
+}
+
+#[derive(Args)]
+pub struct ApplicationArguments {
     /// Where the application listens: tcp://HOST:PORT, or unix://PATH relative to DIR [default: unix://app.sock].
     #[arg(long, value_name = "ADDRESS", requires = "application_genesis")]
     application_address: Option<String>,
@@ -117,10 +154,10 @@ struct ApplicationArguments {
 }
 
 impl ApplicationArguments {
-    fn into_config(self) -> Option<ApplicationConfig> {
+    pub fn into_config(self, genesis: Option<PathBuf>) -> Option<ApplicationConfig> {
         let default = ApplicationConfig::default();
         Some(ApplicationConfig {
-            genesis: self.application_genesis?,
+            genesis: genesis?,
             address: self.application_address.unwrap_or(default.address),
             command: self.application_command,
             ..default
@@ -169,32 +206,29 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
         return print_json(&entry);
     }
     let entry_path = arguments.dir.join(ROSTER_ENTRY_FILE);
-    print_line(format_args!("Send {} to the dealer. Keep the .key files secret.", entry_path.display()))
+    print_line(format_args!(
+        "Send {} to the other operators. Keep the .key files secret.",
+        entry_path.display()
+    ))
+}
+
+pub fn warn_of_large_regions(genesis: &Genesis) {
+    let margins =
+        RegionMargin::compute_all(genesis.validators.iter().map(|validator| validator.region.as_str()));
+    margins.iter().filter_map(RegionMargin::format_warning).for_each(|warning| tracing::warn!("{warning}"));
 }
 
 pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let application =
-        arguments.application_genesis.as_deref().map(ApplicationGenesisFile::read).transpose()?;
-    let settings = ChainSettings {
-        application: application.map(|file| file.build_settings()),
-        retain_blocks: arguments.retain_blocks,
-        genesis_time_ms: arguments.genesis_time_ms.unwrap_or(now_ms),
-        block_interval_ms: arguments.block_interval_ms,
-        share_width: arguments.share_width,
-        development: arguments.development,
-        parameters: Parameters { max_delay_ms: arguments.max_delay_ms, ..Parameters::default() },
-    };
+    let settings = arguments.chain.create_settings(now_ms)?;
     let (mut roster, mut roster_paths) = (Vec::new(), Vec::new());
-    for path in &arguments.roster {
+    for path in &arguments.chain.roster {
         roster.extend(tiercert_config::read_roster(std::slice::from_ref(path))?);
         roster_paths.resize(roster.len(), path);
     }
     let (genesis, shares) = tiercert_config::create_genesis(roster, settings, None)?;
     let share_directory = tiercert_config::write_dealing(&arguments.out, &genesis, shares)?;
-    let margins =
-        RegionMargin::compute_all(genesis.validators.iter().map(|validator| validator.region.as_str()));
-    margins.iter().filter_map(RegionMargin::format_warning).for_each(|warning| tracing::warn!("{warning}"));
+    warn_of_large_regions(&genesis);
     let (genesis_path, validator_count) = (arguments.out.join(GENESIS_FILE), genesis.validators.len());
     let entries = genesis.validators.iter().zip(roster_paths).enumerate();
     let operators = entries.map(|(index, (validator, roster_path))| Operator {
@@ -234,19 +268,18 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         genesis,
         share,
         upstreams,
-        data_dir,
-        listen_address,
-        api_address,
-        archive,
-        application,
+        without_share,
+        application_genesis,
+        node: NodeArguments { data_dir, listen_address, api_address, archive, application },
         json,
     } = arguments;
-    let application = application.into_config();
+    let application = application.into_config(application_genesis);
     let Some(share) = share else {
         let options = FollowerOptions {
             directory: dir,
             genesis,
             upstreams,
+            is_without_share: without_share,
             data_dir,
             listen_address,
             api_address,
@@ -254,10 +287,13 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         };
         return initialize_follower(&options, archive, json);
     };
-    let config_path = dir.join(CONFIG_FILE);
     let options =
         InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address, application };
-    let result = tiercert_config::initialize_validator(&options)?;
+    report_initialization(&options.directory, &tiercert_config::initialize_validator(&options)?, archive, json)
+}
+
+pub fn report_initialization(directory: &Path, result: &Initialization, archive: bool, json: bool) -> anyhow::Result<()> {
+    let config_path = directory.join(CONFIG_FILE);
     if archive {
         tiercert_config::mark_archive(&config_path)?;
     }
@@ -281,7 +317,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
          Start it with: tiercert node --config {}",
         result.index,
         result.config.chain_id,
-        options.directory.display(),
+        directory.display(),
         config_path.display()
     ))
 }

@@ -40,6 +40,18 @@ pub fn create_genesis(
     seed: Option<&[u8; 32]>,
 ) -> Result<(Genesis, Vec<ShareSecret>)> {
     assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
+    let mut genesis = draft_genesis(&roster, settings)?;
+    disable_core_dumps();
+    let dealing = match seed {
+        Some(seed) => deal_from_seed(roster.len(), genesis.share_width, seed),
+        None => deal(roster.len(), genesis.share_width),
+    };
+    set_threshold_keys(&mut genesis, dealing.group_key, dealing.share_keys);
+    Ok((genesis, dealing.share_secrets))
+}
+
+/// Returns the checked genesis without its threshold keys and its chain id.
+pub(crate) fn draft_genesis(roster: &[RosterEntry], settings: ChainSettings) -> Result<Genesis> {
     let ChainSettings {
         genesis_time_ms,
         block_interval_ms,
@@ -61,7 +73,7 @@ pub fn create_genesis(
         initial_host: None,
         digest: None,
     });
-    let mut genesis = Genesis {
+    let genesis = Genesis {
         version: Genesis::VERSION,
         chain_id: Hash::default(),
         genesis_time_ms,
@@ -79,19 +91,22 @@ pub fn create_genesis(
         .and_then(|()| check_spellings(&genesis.validators))
         .and_then(|()| check_possession(&genesis))
         .and_then(|()| check_public_keys(&genesis))
-        .and_then(|()| check_signatures(&roster))
+        .and_then(|()| check_signatures(roster))
         .map_err(Error::Invalid)?;
-    disable_core_dumps();
-    let dealing = match seed {
-        Some(seed) => deal_from_seed(validator_count, share_width, seed),
-        None => deal(validator_count, share_width),
-    };
-    genesis.group_key = dealing.group_key;
-    for (validator, share_keys) in genesis.validators.iter_mut().zip(dealing.share_keys) {
+    Ok(genesis)
+}
+
+/// Also computes the chain id.
+pub(crate) fn set_threshold_keys(
+    genesis: &mut Genesis,
+    group_key: PublicKey,
+    share_keys: Vec<Vec<PublicKey>>,
+) {
+    genesis.group_key = group_key;
+    for (validator, share_keys) in genesis.validators.iter_mut().zip(share_keys) {
         validator.share_keys = share_keys;
     }
     genesis.chain_id = genesis.compute_chain_id();
-    Ok((genesis, dealing.share_secrets))
 }
 
 fn check_signatures(roster: &[RosterEntry]) -> Check {

@@ -23,6 +23,8 @@ pub struct FollowerOptions {
     pub directory: PathBuf,
     pub genesis: PathBuf,
     pub upstreams: Vec<String>,
+    /// Accepts the keys of a validator of the genesis, which then votes without a share.
+    pub is_without_share: bool,
     pub data_dir: Option<PathBuf>,
     /// Only for a follower with keys. The default derives from the address of its roster entry.
     pub listen_address: Option<SocketAddr>,
@@ -45,7 +47,7 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
     let vote_path = directory.join(VOTE_KEY_FILE);
     if vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })? {
-        tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, directory, &genesis))?;
+        tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, options, &genesis))?;
     }
     config.application = options.application.clone();
     config.check(&genesis).map_err(Error::Invalid)?;
@@ -58,10 +60,13 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     Ok(config)
 }
 
-fn add_keys(config: &mut NodeConfig, directory: &Path, genesis: &Genesis) -> Result<()> {
+fn add_keys(config: &mut NodeConfig, options: &FollowerOptions, genesis: &Genesis) -> Result<()> {
+    let directory = &options.directory;
     let vote_path = directory.join(VOTE_KEY_FILE);
     let vote_key = Keys::read(&vote_path, &directory.join(TRANSPORT_KEY_FILE))?.vote_secret.get_public_key();
-    if let Some(entry) = genesis.validators.iter().find(|entry| entry.vote_key == vote_key) {
+    if let Some(entry) =
+        genesis.validators.iter().find(|entry| entry.vote_key == vote_key && !options.is_without_share)
+    {
         let cause = format!(
             "this is the key of validator {} of the genesis: pass --share, or use another directory for a follower",
             entry.index

@@ -19,6 +19,7 @@ mod node;
 mod roster;
 mod secrets;
 mod setup;
+mod setup_chain;
 mod spelling;
 mod vote_log;
 
@@ -41,6 +42,7 @@ pub use setup::{
     InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,
     load_node, load_validator,
 };
+pub use setup_chain::{SetupChain, SetupChainOptions};
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;
 pub use vote_log::{check_directory_owner, mark_archive, mark_log_current, mark_log_restored};

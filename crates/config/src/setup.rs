@@ -139,6 +139,19 @@ pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
     tiercert_crypto::run_and_erase_stack(|| check_and_install(options))
 }
 
+/// Returns the checked configuration of validator `index`.
+pub(crate) fn prepare_config(options: &InitOptions, genesis: &Genesis, index: u32) -> Result<NodeConfig> {
+    let listen_address = options
+        .listen_address
+        .unwrap_or_else(|| derive_listen_address(&genesis.validators[index as usize].address));
+    let mut config = NodeConfig::new(index, genesis.chain_id, listen_address);
+    config.api.address = options.api_address.unwrap_or(config.api.address);
+    set_data_directory(&mut config, &options.directory, options.data_dir.as_deref())?;
+    config.application = options.application.clone();
+    config.check(genesis).map_err(Error::Invalid)?;
+    Ok(config)
+}
+
 fn check_and_install(options: &InitOptions) -> Result<Initialization> {
     let directory = &options.directory;
     let config_path = directory.join(CONFIG_FILE);
@@ -154,12 +167,7 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
         let cause = format!("the share is not of the chain of {}", options.genesis.display());
         return Err(Error::reject_file(&options.share, cause));
     };
-    let listen_address = options.listen_address.unwrap_or_else(|| derive_listen_address(&entry.address));
-    let mut config = NodeConfig::new(share.index, genesis.chain_id, listen_address);
-    config.api.address = options.api_address.unwrap_or(config.api.address);
-    set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
-    config.application = options.application.clone();
-    config.check(&genesis).map_err(Error::Invalid)?;
+    let mut config = prepare_config(options, &genesis, share.index)?;
     let resolved = config.clone().resolve_paths(directory);
     let source_config = NodeConfig {
         genesis: options.genesis.clone(),
@@ -218,7 +226,12 @@ pub fn install_validator(
     Ok(tiercert_storage::initialize_without_sync(&data_directory, chain_id, ValidatorIndex(index))?)
 }
 
-fn write_files(directory: &Path, config: &NodeConfig, mut share: ShareFile, is_first: bool) -> Result<()> {
+pub(crate) fn write_files(
+    directory: &Path,
+    config: &NodeConfig,
+    mut share: ShareFile,
+    is_first: bool,
+) -> Result<()> {
     let (config_text, chain_id) = (config.render_toml()?, config.chain_id);
     if is_first {
         tiercert_storage::initialize(

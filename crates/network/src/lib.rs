@@ -42,6 +42,7 @@ mod udp;
 
 use std::{
     cell::RefCell,
+    net::SocketAddr,
     os::fd::RawFd,
     task::Waker,
     time::{Duration, Instant},
@@ -94,6 +95,11 @@ impl Network {
     /// Returns the peers whose latest report, which may still be pending, is [`Event::Unreachable`], ascending.
     pub fn list_unreachable_peers(&self) -> Vec<PeerId> {
         self.engine.borrow().list_unreachable_peers()
+    }
+
+    /// Returns the nodes outside the peer set whose connections wait to be admitted, with their source addresses.
+    pub fn list_unlisted_callers(&self) -> Vec<(PeerId, SocketAddr)> {
+        self.engine.borrow().list_unlisted_callers()
     }
 
     /// Sends `bytes` without blocking, and dials `to` if necessary. A message to this node itself or to a node outside

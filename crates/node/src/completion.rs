@@ -16,6 +16,8 @@ pub enum Completion {
     Packet { recipient: PeerId, bytes: Bytes, priority: Priority },
     /// A verified copy of a damaged block or epoch.
     Repair(Record),
+    /// Whether the validator has stored no block for a second. It repeats while that holds.
+    Stall { is_stalled: bool },
     /// An upstream has proved that this epoch has ended.
     EpochEnded(Epoch),
 }

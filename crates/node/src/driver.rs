@@ -180,6 +180,7 @@ impl Driver<'_> {
                 self.service.network.send(recipient, bytes, priority)
             }
             Completion::Repair(record @ Record::EpochStart(_)) => self.node.log.append(record),
+            Completion::Stall { is_stalled } => self.service.update_guests(is_stalled),
             Completion::EpochEnded(epoch) => {
                 self.has_epoch_ended |= epoch == self.supervisor.get_epoch_info().epoch
             }

@@ -34,6 +34,7 @@ mod node;
 mod nonce_requests;
 mod notifier;
 mod orphans;
+mod other_peers;
 mod peer_service;
 mod peers;
 mod pruning;
@@ -51,11 +52,13 @@ mod worker;
 use std::{net::TcpListener, path::Path};
 
 use anyhow::{Context, Result};
-use tiercert_config::{NodeSetup, load_node};
-use tiercert_types::Epoch;
+use tiercert_config::{NodeConfig, NodeKeys, NodeSetup, load_node};
+use tiercert_crypto::ShareSecret;
+use tiercert_types::{Epoch, EpochInfo};
 
 pub use crate::state_sync::{SyncSummary, sync_state};
 use crate::{
+    ceremony::CeremonyFiles,
     epochs::StoredEpochs,
     follower::run_follower,
     node::Node,
@@ -113,4 +116,10 @@ pub fn run(config_path: &Path) -> Result<()> {
     };
     drop(channels);
     node.stop(result, watchdog)
+}
+
+/// Returns the share that the node of `config` has stored for the epoch `info`.
+pub fn read_share(config: &NodeConfig, info: &EpochInfo) -> Result<Option<ShareSecret>> {
+    let (vote_key, secrets) = NodeKeys::read(config)?.map(|keys| (keys.vote_key, keys.secrets)).unzip();
+    Ok(CeremonyFiles { config: config.clone(), vote_key, secrets: secrets.flatten().into() }.read_share(info))
 }

@@ -17,11 +17,15 @@ use crate::{
     history::History,
     next_peers::NextPeers,
     node::Node,
+    other_peers::OtherPeers,
     peers::PeerDirectory,
 };
 
 /// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
 const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
+
+/// A start reads the leavers of this many epochs.
+const FORMER_EPOCH_COUNT: u64 = 16;
 
 pub struct PeerService {
     pub network: Network,
@@ -38,6 +42,7 @@ pub struct PeerService {
     /// Present while a change runs.
     next: Option<NextPeers>,
     is_next_epoch_reported: bool,
+    others: OtherPeers,
     /// The peers to which the protocol keeps connections.
     protocol_peers: Vec<PeerId>,
 }
@@ -89,9 +94,16 @@ impl PeerService {
             previous: None,
             current: current.clone(),
             next: None,
+            others: OtherPeers::default(),
             is_next_epoch_reported: false,
             protocol_peers: Vec::new(),
         };
+        let epochs = current.epoch.saturating_sub(FORMER_EPOCH_COUNT).iter_through(current.epoch);
+        for ended in
+            epochs.filter(|&epoch| epoch < current.epoch).filter_map(|epoch| service.epochs.read_info(epoch))
+        {
+            service.others.record_leavers(&ended, &current);
+        }
         service.enter_epoch(current);
         Ok(service)
     }
@@ -101,11 +113,27 @@ impl PeerService {
         let known = self.previous.iter().chain([&self.current]).find(|known| known.epoch + 1 == info.epoch);
         let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
         self.previous = known.cloned().or_else(read_previous);
+        self.others.record_leavers(&self.current, &info);
+        self.others.guests.retain(|guest| info.find_index(guest.id).is_none());
         self.network.set_settings(create_settings(&info));
         (self.directory, self.current, self.next) = (PeerDirectory::new(&info), info, None);
         self.is_next_epoch_reported = false;
         self.admit_peers();
-        self.gateway.set_peers(self.list_gateway_peers());
+    }
+
+    /// Takes whether the validator has stored no block since the last call.
+    pub fn update_guests(&mut self, is_stalled: bool) {
+        let connected_count =
+            iter_ids(&self.current).filter(|&peer| self.network.get_peer_versions(peer).is_some()).count();
+        let previous_guests = self.others.guests.clone();
+        if is_stalled && connected_count + 1 < self.current.get_threshold() {
+            self.others.add_guest(self.network.list_unlisted_callers());
+        } else {
+            self.others.guests.clear();
+        }
+        if self.others.guests != previous_guests {
+            self.admit_peers();
+        }
     }
 
     /// Admits and dials the members of a running change. Returns the next epoch once, when that change is ready.
@@ -140,12 +168,16 @@ impl PeerService {
     /// The addresses of the present epoch take precedence over those of the adjacent ones.
     fn admit_peers(&mut self) {
         let next = self.next.as_ref().map(|next| &next.draft);
-        let epochs = self.previous.iter().chain(next).chain([&self.current]);
-        self.network.set_peers(&self.directory.admit_members(
-            epochs,
-            &self.moved_addresses,
-            &self.development,
-        ));
+        let former = Arc::new(EpochInfo {
+            members: self.others.former_members.clone(),
+            parameters: self.current.parameters.clone(),
+            ..*self.current
+        });
+        let epochs = [&former].into_iter().chain(&self.previous).chain(next).chain([&self.current]);
+        let members = self.directory.admit_members(epochs, &self.moved_addresses, &self.development);
+        self.network.set_peers(&[self.others.guests.clone(), members].concat());
+        self.gateway
+            .set_peers(self.others.guests.iter().map(|guest| guest.id).collect(), self.list_gateway_peers());
         self.network.set_faults(&self.directory.list_blocked_ids(&self.faults), self.faults.delay_ms);
         let staying_ids = HashSet::<_>::from_iter(iter_ids(next.unwrap_or(&self.current)));
         let ids = self.previous.iter().chain([&self.current]).flat_map(|info| iter_ids(info));
@@ -155,15 +187,16 @@ impl PeerService {
     /// Those of the own region come first. Each node starts at another one, which spreads the load.
     fn list_gateway_peers(&self) -> Vec<PeerId> {
         let own_id = self.epochs.get_own_id();
-        let mut epochs = [&self.current].into_iter().chain(&self.previous);
-        let Some((index, region)) =
-            epochs.find_map(|info| info.find_index(own_id).map(|index| (index, &info.members[index].region)))
+        let previous_members = self.previous.iter().flat_map(|info| &info.members);
+        let members = self.current.members.iter().chain(previous_members).chain(&self.others.former_members);
+        let Some((index, Member { region, .. })) =
+            members.enumerate().find(|(_, member)| member.get_peer_id() == own_id)
         else {
             return Vec::new();
         };
         let others = self.current.members.iter().filter(|member| member.get_peer_id() != own_id);
         let (mut near, far): (Vec<_>, Vec<_>) = others.partition(|member| member.region == *region);
-        let offset = index.as_usize().checked_rem(near.len()).unwrap_or(0);
+        let offset = index.checked_rem(near.len()).unwrap_or(0);
         near.rotate_left(offset);
         near.into_iter().chain(far).map(Member::get_peer_id).collect()
     }
@@ -178,6 +211,7 @@ impl PeerService {
         match &event {
             Event::Message { from: peer, bytes } => match Packet::decode(bytes) {
                 Some(Packet::Answer { id, answer }) => self.gateway.handle_answer(*peer, id, answer),
+                _ if self.others.is_guest(*peer) => {}
                 Some(Packet::Request { id, request }) => {
                     if let Some(refusal) = self.gateway_server.handle_request(*peer, id, request) {
                         self.network.send(*peer, refusal, Priority::Control);

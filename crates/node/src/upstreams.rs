@@ -63,6 +63,11 @@ impl Upstreams {
         self.endpoints.as_ref().map_or(0, Endpoints::get_count)
     }
 
+    /// Counts the URLs and the guests, which have the first indices.
+    pub fn count_non_members(&self) -> usize {
+        self.get_url_count() + self.gateway.as_ref().map_or(0, |gateway| gateway.get_guest_count())
+    }
+
     fn select_upstream(&self, index: usize) -> Upstream<'_> {
         let (index, url_count) = (index % self.count, self.get_url_count());
         match &self.endpoints {

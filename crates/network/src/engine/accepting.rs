@@ -11,11 +11,13 @@
 use std::{
     collections::{HashMap, HashSet},
     io::{self, ErrorKind},
-    net::{IpAddr, Ipv6Addr},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     time::{Duration, Instant},
 };
 
-use super::{Engine, LISTENER, SocketId, Stage, Timer};
+use tiercert_types::PeerId;
+
+use super::{Connection, Engine, LISTENER, SocketId, Stage, Timer};
 use crate::{PeerInfo, socket};
 
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -81,6 +83,17 @@ impl Engine {
             return Err(io::Error::other("the key is not in the peer set"));
         }
         Ok(())
+    }
+
+    pub fn list_unlisted_callers(&self) -> Vec<(PeerId, SocketAddr)> {
+        let connections = self.unauthenticated.iter().map(|&id| &self.connections[id]);
+        let identify_caller = |connection: &Connection| {
+            Some((self.tls.identify_peer(&connection.session.as_ref()?.tls).ok()?, connection.remote_address))
+        };
+        connections
+            .filter(|connection| connection.stage == Stage::Unlisted)
+            .filter_map(identify_caller)
+            .collect()
     }
 
     /// Opens the unlisted connections whose keys are now in the peer set.

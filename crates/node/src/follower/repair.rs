@@ -71,17 +71,21 @@ impl Repairer {
     }
 
     /// The task of a validator, whose protocol repairs blocks itself. While it stores no block, this also asks the
-    /// configured upstreams whether its epoch has ended: all the peers that it knows may have left since.
+    /// configured upstreams and its guests whether its epoch has ended: all the peers that it knows may have left since.
     pub async fn watch_epochs(self) {
-        let (url_count, mut previous_height) = (self.upstreams.get_url_count(), None);
-        for upstream in 0.. {
+        let (mut previous_height, mut was_stalled) = (None, true);
+        for upstream in 0_usize.. {
             let (epoch, tip_height) = (self.reader.get_epoch(), self.reader.get_tip_height());
             if let Err(error) = self.repair_epoch(upstream).await {
                 tracing::debug!(upstream, "a repair failed: {error:#}");
             }
-            if previous_height.replace(tip_height) == Some(tip_height)
-                && url_count > 0
-                && self.fetch_epoch_start(upstream % url_count, epoch + 1).await.is_ok()
+            let is_stalled = previous_height.replace(tip_height) == Some(tip_height);
+            if std::mem::replace(&mut was_stalled, is_stalled) || is_stalled {
+                let _ = self.report(Completion::Stall { is_stalled }).await;
+            }
+            if is_stalled
+                && let Some(index) = upstream.checked_rem(self.upstreams.count_non_members())
+                && self.fetch_epoch_start(index, epoch + 1).await.is_ok()
             {
                 let _ = self.report(Completion::EpochEnded(epoch)).await;
             }

@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -32,8 +32,9 @@ pub struct GatewayClient {
     next_id: AtomicU64,
     /// The callers bound their number.
     replies: Mutex<HashMap<(PeerId, u64), oneshot::Sender<Answer>>>,
-    /// The other members of the present epoch, in order of preference. It is empty if they do not admit this node.
+    /// The other members of the present epoch, in order of preference. Without guests, it is empty if they do not admit this node.
     peers: Mutex<Vec<PeerId>>,
+    guest_count: AtomicUsize,
 }
 
 /// Removes the entry of a request that has ended or was cancelled.
@@ -62,12 +63,18 @@ fn convert_to_failure(answer: Answer) -> Failure {
 
 impl GatewayClient {
     pub fn new(completions: mpsc::Sender<Completion>) -> Arc<Self> {
-        let (replies, peers) = Default::default();
-        Arc::new(Self { completions, next_id: AtomicU64::new(rand::random()), replies, peers })
+        let (replies, peers, guest_count) = Default::default();
+        Arc::new(Self { completions, next_id: AtomicU64::new(rand::random()), replies, peers, guest_count })
     }
 
-    pub fn set_peers(&self, peers: Vec<PeerId>) {
-        *self.peers.lock() = peers;
+    /// The `guests` get the first indices.
+    pub fn set_peers(&self, guests: Vec<PeerId>, members: Vec<PeerId>) {
+        self.guest_count.store(guests.len(), Relaxed);
+        *self.peers.lock() = [guests, members].concat();
+    }
+
+    pub fn get_guest_count(&self) -> usize {
+        self.guest_count.load(Relaxed)
     }
 
     pub fn get_peer_count(&self) -> usize {
@@ -88,8 +95,7 @@ impl GatewayClient {
     /// Returns the peer at `index`, modulo their number, and a new id.
     fn allocate_key(&self, index: usize) -> Result<(PeerId, u64), Failure> {
         let peers = self.peers.lock();
-        let cause =
-            "the validators admit only the members of the previous epoch: set `upstreams` in config.toml";
+        let cause = "the validators admit only their latest leavers: set `upstreams` in config.toml";
         let index = index.checked_rem(peers.len()).ok_or_else(|| Failure::Connection(cause.into()))?;
         Ok((peers[index], self.next_id.fetch_add(1, Relaxed)))
     }

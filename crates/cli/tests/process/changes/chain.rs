@@ -32,7 +32,7 @@ pub struct Chain {
     _slot: ClusterSlot,
 }
 
-fn format_roster(nodes: &[usize]) -> String {
+pub fn format_roster(nodes: &[usize]) -> String {
     String::from_iter(nodes.iter().map(|node| format!(" node-{node}/roster-entry.toml")))
 }
 

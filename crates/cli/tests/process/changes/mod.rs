@@ -1,6 +1,7 @@
 //! Changes of the validator set on real processes, with crashes, absent validators and lost disks.
 
 mod chain;
+mod dkg;
 mod pruning;
 
 use std::{
@@ -236,7 +237,28 @@ fn validator_whose_known_peers_have_all_left_follows_an_upstream_into_its_epoch(
     chain.start_joiners(&[4, 5, 6]);
     chain.change_members(&[3, 4, 5, 6], "--set min_attestations=3");
     chain.kill_nodes(&[0, 1, 2]);
-    chain.edit_file(3, "config.toml", |text| format!("upstreams = ['{}']\n{text}", chain.get_url(4)));
+    // No member can dial it at this port.
+    let (listed, actual) = (chain.get_peer_address(3), chain.get_peer_address(7));
+    chain.edit_file(3, "config.toml", |text| {
+        format!("upstreams = ['{}']\n{}", chain.get_url(4), text.replace(&listed, &actual))
+    });
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.assert_share_is_used(3);
+}
+
+#[test]
+fn validator_with_an_empty_disk_learns_the_chain_from_unknown_members_that_dial_it() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4, 5, 6]);
+    chain.change_members(&[3, 4, 5, 6], "");
+    chain.change_members(&[6, 5, 4, 3], "");
+    // Validator 0 left two epochs ago, and has no upstream URL.
+    chain.wait_until_ready(0, Role::Follower);
+    chain.save_transaction(0);
+
+    chain.kill_nodes(&[0, 1, 2, 3]);
+    chain.run_program("rm -r node-3/data");
     chain.spawn_nodes(&[3]);
     chain.wait_for_members();
     chain.assert_share_is_used(3);

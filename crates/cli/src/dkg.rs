@@ -1,0 +1,147 @@
+//! `dkg`: runs a node of the setup chain until its key ceremony has ended, and then sets the validator up.
+
+use std::{
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use clap::Args;
+use tiercert_client::{Endpoints, Options};
+use tiercert_config::{InitOptions, SetupChain, SetupChainOptions};
+use tiercert_dkg::{CeremonyStatus, Step};
+use tiercert_node::control::{Request, send_request};
+use tiercert_types::{EpochStart, State, Status};
+
+use crate::setup::{ChainArguments, NodeArguments, report_initialization, warn_of_large_regions};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// After the ceremony, the node serves the operators that are behind for at most this long.
+const MAX_SERVING_TIME: Duration = Duration::from_secs(20);
+/// It goes on this long after all have voted with the new keys, so that the others see that too.
+const MIN_SERVING_TIME: Duration = Duration::from_secs(2);
+const MAX_LISTED_COUNT: usize = 20;
+
+#[derive(Args)]
+pub struct DkgArguments {
+    /// The validator's directory, with the keys from `keygen`. It receives config.toml, genesis.json and share.key.
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    #[command(flatten)]
+    chain: ChainArguments,
+    /// The operators that must take part. The others get their shares only from a later change [default: n - f/4].
+    #[arg(long, value_name = "COUNT")]
+    min_attestations: Option<usize>,
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Killed on drop, which a node survives at any time.
+struct NodeProcess(Child);
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub fn run_dkg(
+    DkgArguments { dir, chain, min_attestations, node, json }: DkgArguments,
+) -> anyhow::Result<()> {
+    let (roster, settings) = (tiercert_config::read_roster(&chain.roster)?, chain.create_settings(0)?);
+    let init = InitOptions {
+        directory: dir.clone(),
+        genesis: PathBuf::new(),
+        share: PathBuf::new(),
+        data_dir: node.data_dir,
+        listen_address: node.listen_address,
+        api_address: node.api_address,
+        application: node.application.into_config(chain.application_genesis),
+    };
+    let setup = SetupChain::prepare(SetupChainOptions { roster, settings, min_attestations, init })?;
+    for index in 0..setup.genesis.validators.len() {
+        tracing::info!("{}", describe_operator(&setup, index));
+    }
+    warn_of_large_regions(&setup.genesis);
+    tracing::info!(
+        "the setup chain is {}: another roster or other options give another id",
+        setup.genesis.chain_id
+    );
+
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", "--log-level", "warn", "--config"]).arg(&setup.config_path).stdin(Stdio::null());
+    let mut process = NodeProcess(tiercert_devnet::spawn_child(command).context("cannot start the node")?);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(run_ceremony(&setup, &mut process))?;
+    drop(process);
+    let share = tiercert_node::read_share(&setup.config, &result.info)?.context(
+        "the ceremony has ended, but a faulty dealer has denied this operator its share: see `init --without-share`",
+    )?;
+    report_initialization(&dir, &setup.install_result(&result, share)?, node.archive, json)
+}
+
+fn describe_operator(setup: &SetupChain, index: usize) -> String {
+    let entry = &setup.approved_change.change.roster[index];
+    format!("validator {index} {:?} at {} in {}", entry.name, entry.address, entry.region)
+}
+
+/// Returns once the result is stored, and the other operators have it too or have had their time.
+async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::Result<EpochStart> {
+    let endpoints = Endpoints::new([format!("http://{}", setup.config.api.address)], Options::default())?;
+    let (mut is_approved, mut progress, mut exit_at) = (false, String::new(), None::<Instant>);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if let Some(exit_status) = process.0.try_wait()? {
+            bail!("the node of the setup chain has ended with {exit_status}: repeat this command to resume");
+        }
+        let Ok(status) = endpoints.get_status().await.map(|served| served.value) else { continue };
+        if status.epoch > 0 {
+            let is_complete = status.state == State::Ready && status.down_validators.is_empty();
+            let latest = Instant::now() + if is_complete { MIN_SERVING_TIME } else { MAX_SERVING_TIME };
+            if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now() {
+                return setup.read_result()?.context("the node has not stored the result of the ceremony");
+            }
+            continue;
+        }
+        let Ok(ceremony) = endpoints.get_change_status::<CeremonyStatus>().await.map(|served| served.value)
+        else {
+            continue;
+        };
+        if let Some(change) = ceremony.change.as_ref().filter(|change| change.step == Step::Failed) {
+            bail!("the ceremony has failed: {}", change.failure.as_deref().unwrap_or_default());
+        }
+        if !is_approved && ceremony.change.is_none() {
+            let request = Request::Approve(Box::new(setup.approved_change.clone()));
+            is_approved =
+                matches!(send_request(&setup.config.data_dir, &request, APPROVAL_TIMEOUT), Ok(Ok(_)));
+        }
+        let previous = std::mem::replace(&mut progress, describe_progress(setup, &status, &ceremony));
+        if previous != progress {
+            tracing::info!("{progress}");
+        }
+    }
+}
+
+fn describe_progress(setup: &SetupChain, status: &Status, ceremony: &CeremonyStatus) -> String {
+    let (step, indices): (String, Vec<u32>) = match &ceremony.change {
+        Some(change) if status.state == State::Ready => {
+            let indices = change.waiting_for.iter().filter_map(|party| Some(party.new_index?.0));
+            (format!("the ceremony is at the step {:?}", change.step), indices.collect())
+        }
+        _ => (
+            "the ceremony needs a quorum of operators with the same setup chain".into(),
+            status.down_validators.clone(),
+        ),
+    };
+    let listed = indices.iter().take(MAX_LISTED_COUNT).map(|&index| describe_operator(setup, index as usize));
+    match indices.len() {
+        0 => step,
+        count => format!("{step}, and waits for {count}: {}", Vec::from_iter(listed).join(", ")),
+    }
+}

@@ -1,0 +1,77 @@
+//! `dkg`: the first keys of a chain, without a dealer.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::chain::{Chain, format_roster};
+use crate::support::{Process, wait_for};
+
+fn create_operators() -> Chain {
+    let chain = Chain::new();
+    (0..4).for_each(|node| chain.generate_keys(node, &format!("--name bank-{node}")));
+    chain
+}
+
+fn spawn_dkg(chain: &Chain, node: usize, options: &str) -> Process {
+    let (address, roster) = (chain.get_api_address(node), format_roster(&[0, 1, 2, 3]));
+    chain.workspace.spawn(&format!(
+        "dkg --dir node-{node} --json --block-interval-ms 200 --api-address {address} {options} --roster{roster}"
+    ))
+}
+
+#[track_caller]
+fn wait_for_log_line(process: &Process, expected: &str) {
+    wait_for(expected, || process.read_stderr().contains(expected).then_some(()));
+}
+
+#[test]
+fn operators_get_one_genesis_although_one_first_has_other_options_and_one_crashes() {
+    let mut chain = create_operators();
+    let mut processes = Vec::from_iter((0..3).map(|node| spawn_dkg(&chain, node, "--share-width 2")));
+    let mistaken = spawn_dkg(&chain, 3, "--share-width 3");
+    wait_for_log_line(&processes[0], r#"step Attest, and waits for 1: validator 3 "bank-3" at "#);
+    wait_for_log_line(&mistaken, "another genesis");
+    drop((mistaken, processes.remove(1)));
+    // Their nodes die with them.
+    for node in [1, 3] {
+        wait_for("a free port", || std::net::TcpListener::bind(chain.get_api_address(node)).ok());
+        processes.push(spawn_dkg(&chain, node, "--share-width 2"));
+    }
+    processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
+
+    let genesis_texts =
+        [0, 1, 2, 3].map(|node| fs::read_to_string(chain.get_path(node, "genesis.json")).unwrap());
+    assert!(genesis_texts.iter().all(|text| *text == genesis_texts[0]));
+    let [genesis, result] = [&genesis_texts[0], &processes[0].read_stdout()]
+        .map(|text| serde_json::from_str::<Value>(text).unwrap());
+    assert_eq!((&genesis["chain_id"], &genesis["share_width"]), (&result["chain_id"], &2.into()));
+    let mut names = fs::read_dir(chain.get_path(0, "")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(!names.any(|name| name.to_string_lossy().starts_with("setup-")));
+    spawn_dkg(&chain, 0, "--share-width 2").assert_exit(2, "config.toml already exists");
+
+    chain.run_program("cp node-0/genesis.json genesis.json");
+    chain.spawn_nodes(&[0, 1, 2, 3]);
+    chain.wait_for_members();
+    [0, 3].into_iter().for_each(|node| chain.assert_share_is_used(node));
+}
+
+#[test]
+fn operator_that_missed_the_ceremony_votes_and_gets_its_share_from_a_change() {
+    let mut chain = create_operators();
+    let mut processes = [0, 1, 2].map(|node| spawn_dkg(&chain, node, "--min-attestations 3"));
+    processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
+    chain.run_program("cp node-0/genesis.json genesis.json");
+    chain.initialize_node(3, &format!("--without-share --upstream {}", chain.get_url(0)));
+    chain.spawn_nodes(&[0, 1, 2, 3]);
+    chain.wait_for_members();
+    chain.change_members(&[0, 1, 2, 3], "--refresh-shares");
+    chain.assert_share_is_used(3);
+}
+
+#[test]
+fn operator_whose_keys_the_roster_lacks_is_refused() {
+    let chain = create_operators();
+    chain.generate_keys(4, "");
+    spawn_dkg(&chain, 4, "").assert_exit(2, "no entry of the roster has this operator's keys");
+}
