@@ -289,10 +289,20 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     };
     let options =
         InitOptions { directory: dir, genesis, share, data_dir, listen_address, api_address, application };
-    report_initialization(&options.directory, &tiercert_config::initialize_validator(&options)?, archive, json)
+    report_initialization(
+        &options.directory,
+        &tiercert_config::initialize_validator(&options)?,
+        archive,
+        json,
+    )
 }
 
-pub fn report_initialization(directory: &Path, result: &Initialization, archive: bool, json: bool) -> anyhow::Result<()> {
+pub fn report_initialization(
+    directory: &Path,
+    result: &Initialization,
+    archive: bool,
+    json: bool,
+) -> anyhow::Result<()> {
     let config_path = directory.join(CONFIG_FILE);
     if archive {
         tiercert_config::mark_archive(&config_path)?;

@@ -22,7 +22,7 @@ use crate::{
 /// What a member of the new set needs, beside matching dealings, before it attests for that set.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Eligibility {
-    /// The node has stored the chain so far.
+    /// The node has stored the chain so far, and a joiner has also executed it.
     pub has_history: bool,
     /// Its vote log is neither lost nor a copy.
     pub has_current_log: bool,

@@ -429,6 +429,8 @@ impl Validator {
         (self.is_voting() || can_resume)
             && self.shutdown.is_none()
             && !self.has_reported()
+            // Without its share, its votes make no block full.
+            && self.node.scheme.has_share()
             && self.drain.get_state().is_none()
             && chain.damage.is_index_complete()
             && !timeouts.is_disk_too_slow()

@@ -11,7 +11,7 @@ use tiercert_dkg::{
 use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_storage::Reader;
-use tiercert_types::{Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
+use tiercert_types::{ApplicationState, Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use super::{
     epochs::{find_dealing_epoch, read_epoch},
@@ -333,7 +333,11 @@ impl<'a> Runner<'a> {
             self.submission.as_ref().map_or(Vec::new(), |submission| submission.collect_chunks(ceremony));
         let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
-            let has_history = self.resources.reader.get_damaged_ranges().is_empty();
+            // The next set certifies no result without t applications. A change does not harm that of a present member.
+            let application = self.resources.ledger.get_status().application;
+            let is_executing = application.is_none_or(|status| status.state == ApplicationState::Ready)
+                || self.resources.files.find_share_keys(ceremony.get_current_epoch()).is_some();
+            let has_history = is_executing && self.resources.reader.get_damaged_ranges().is_empty();
             let has_connections = self.mailbox.state.lock().has_connections;
             let eligibility = Eligibility {
                 has_history,

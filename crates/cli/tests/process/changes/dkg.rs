@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use super::chain::{Chain, format_roster};
-use crate::support::{Process, wait_for};
+use crate::support::{Process, wait_for, wait_for_status};
 
 fn create_operators() -> Chain {
     let chain = Chain::new();
@@ -65,7 +65,12 @@ fn operator_that_missed_the_ceremony_votes_and_gets_its_share_from_a_change() {
     chain.initialize_node(3, &format!("--without-share --upstream {}", chain.get_url(0)));
     chain.spawn_nodes(&[0, 1, 2, 3]);
     chain.wait_for_members();
+    wait_for_status(&chain.get_url(0), |status| {
+        status.down_validators == [3] && status.quorum_margin == Some(0)
+    });
+    assert_eq!(wait_for_status(&chain.get_url(3), |_| true).down_validators.last(), Some(&3));
     chain.change_members(&[0, 1, 2, 3], "--refresh-shares");
+    wait_for_status(&chain.get_url(0), |status| status.quorum_margin == Some(1));
     chain.assert_share_is_used(3);
 }
 

@@ -14,7 +14,7 @@ use tiercert_dkg::Step;
 use tiercert_types::{DrainState, Role};
 
 use self::chain::Chain;
-use crate::support::{fetch_json, wait_for, wait_for_status};
+use crate::support::{EXECUTABLE, fetch_json, wait_for, wait_for_status};
 
 fn list_files(chain: &Chain, node: usize, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(chain.get_path(node, "data")).unwrap().map(|entry| entry.unwrap().path());
@@ -189,6 +189,35 @@ fn change_waits_while_joiners_and_validators_cannot_connect() {
         chain.edit_file(node, "genesis.json", |_| genesis.clone());
     }
     chain.spawn_nodes(&[4, 5, 6]);
+    chain.wait_for_next_epoch(&nodes);
+}
+
+#[test]
+fn change_waits_for_the_application_of_a_joiner() {
+    let (mut chain, nodes) = (Chain::new(), [0, 1, 2, 3, 4]);
+    let application_genesis = r#"{"chain_id": "ledger", "app_state": {"accounts": []}}"#;
+    fs::write(chain.workspace.get_path("app.json"), application_genesis).unwrap();
+    chain.create_genesis("--application-genesis app.json");
+    chain.generate_keys(4, "");
+    let command = format!("{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}}");
+    for node in 0..4 {
+        chain.initialize_node(
+            node,
+            &format!("--application-genesis app.json --share shares/share-{node}.key"),
+        );
+        chain.set_application_command(node, &command);
+    }
+    chain.initialize_node(4, &format!("--application-genesis app.json --upstream {}", chain.get_url(0)));
+    chain.spawn_nodes(&nodes);
+    chain.wait_for_members();
+    chain.approve_change(&nodes, "");
+    let status = chain.wait_for_missing_attestations(1);
+    chain.wait_for_change(4, |later| later.height > status.height + 15);
+    chain.wait_for_missing_attestations(1);
+
+    chain.kill_nodes(&[4]);
+    chain.set_application_command(4, &command);
+    chain.spawn_nodes(&[4]);
     chain.wait_for_next_epoch(&nodes);
 }
 

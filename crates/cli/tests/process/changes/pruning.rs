@@ -44,7 +44,7 @@ impl Chain {
         self.wait_for_members();
     }
 
-    fn set_application_command(&self, node: usize, command: &str) {
+    pub fn set_application_command(&self, node: usize, command: &str) {
         let table = format!("[application]\ncommand = {command:?}\n");
         self.edit_file(node, "config.toml", |text| text.replace("[application]\n", &table));
     }
