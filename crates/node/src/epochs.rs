@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tiercert_crypto::{BlsScheme, Claim, TransportSecret, Verifier};
+use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{EpochSource, FullProof, NodeIdentity};
 use tiercert_storage::Reader;
 use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId, PublicKey, ValidatorIndex};
@@ -15,6 +16,16 @@ pub struct StoredEpochs {
     pub vote_key: PublicKey,
     pub transport_secret: TransportSecret,
     pub ceremony: CeremonyThread,
+}
+
+/// A validator must not vote by the rules of an earlier version.
+pub fn check_protocol_version(EpochInfo { epoch, protocol_version, .. }: &EpochInfo) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        *protocol_version <= PROTOCOL_VERSION,
+        "epoch {epoch} has peer protocol version {protocol_version}, and the latest of this release is {PROTOCOL_VERSION}: \
+         install a later release"
+    );
+    Ok(())
 }
 
 impl StoredEpochs {
@@ -37,6 +48,7 @@ impl StoredEpochs {
 
 impl EpochSource for StoredEpochs {
     fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
+        check_protocol_version(info).ok()?;
         let (index, vote_secret) = (self.find_own_index(info)?, self.ceremony.get_vote_secret()?);
         // No ceremony ends with a forced handover, which keeps the shares.
         let previous = self.read_info(info.epoch.saturating_sub(1));

@@ -6,6 +6,7 @@ use tiercert_protocol::{Input, Setup, Start, Supervisor};
 use crate::{
     drain::DrainRequests,
     driver::{Driver, Exit},
+    epochs::check_protocol_version,
     follower::{Promotion, Repairer, run_follower},
     node::{Channels, Node},
     orphans::Orphans,
@@ -41,6 +42,7 @@ fn run_validator(
     Promotion { start, early_messages }: Promotion,
 ) -> Result<Exit> {
     let (genesis, reader, info) = (node.genesis.clone(), node.reader.clone(), node.ledger.get_epoch_info());
+    check_protocol_version(&info)?;
     node.log.prepare_for_votes();
     let setup = Setup {
         chain: (&*genesis).into(),
@@ -80,6 +82,8 @@ fn run_validator(
         driver.supervisor.into_accepted_transactions().into_iter().map(|(transaction, _)| transaction),
     );
     if let Ok(Exit::Left) = exit {
+        let next = node.ledger.get_epoch_info();
+        service.epochs.find_own_index(&next).map_or(Ok(()), |_| check_protocol_version(&next))?;
         tracing::info!(
             pending_transactions = transactions.len(),
             "this node is no validator now, and follows the chain"
