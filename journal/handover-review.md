@@ -18,6 +18,9 @@ They do not need the [commit gate](bug-k4-final-without-quorum.md), which keeps 
 and take the correct close voter z that the fewest validators reach. Each correct preparer of the closing block has heard t preparers of the last block, which include a correct close
 voter, so z reaches that preparer. A Byzantine validator that gets z's vote is reached by z too. So all t signers of z's prepare proof and z reach each other.
 
+**The entry dropped a saved certificate,** in 1 of 600 further seeds. One sync can complete both that record and the last block. Its delivery counted as no effect of
+`advance`, so the supervisor replaced the instance before the driver had taken it. The validator was then ready while its clients saw an old saved height.
+
 ## The skipped survey
 
 A process votes at once if a final block of an earlier epoch covers one of its nonces. That block is no later than the last block, and every earlier process had ended before it was

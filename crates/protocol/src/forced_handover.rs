@@ -20,6 +20,8 @@ pub enum ForceError {
         "this validator does not see t running validators that have prepared no block for {0} s, so it does not report"
     )]
     NotHalted(u64),
+    #[error("the last block of epoch {0} is already final, so it needs no further statement or approval")]
+    EpochEnded(Epoch),
     #[error("the report of validator {0} is for another chain")]
     OtherChain(ValidatorIndex),
     #[error(
@@ -97,6 +99,13 @@ pub fn find_highest_branch(chain: &Chain) -> Option<ReportedBranch> {
 impl ForceContext<'_> {
     pub fn evaluate_statement(&self, statement: &ForceStatement) -> Result<ForcedEnd, ForceError> {
         let (config, mut reports) = (self.config, statement.reports.clone());
+        let root = self.chain.get_tree().get_root();
+        if let Some(epoch) = reports.iter().map(|report| report.epoch).max()
+            && (epoch < config.epoch
+                || (epoch == config.epoch && root.commitments.kind != BlockKind::Regular))
+        {
+            return Err(ForceError::EpochEnded(epoch));
+        }
         reports.sort_by_key(|report| report.validator);
         if let Some([report, _]) =
             reports.array_windows().find(|[first, second]| first.validator == second.validator)
@@ -120,7 +129,6 @@ impl ForceContext<'_> {
             });
         }
         let branches = reports.iter().filter_map(|report| report.branch.as_ref());
-        let root = self.chain.get_tree().get_root();
         let (header, metadata) = match branches.max_by_key(|branch| branch.get_highest_header().view) {
             Some(branch) => (&branch.header, &branch.metadata[..]),
             None if self.chain.is_epoch_root(root) => (&root.header, &root.metadata[..]),

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tiercert_devnet::PortRange;
 use tiercert_types::{ForceSummary, State, VoteLogState};
 
 use crate::support::{TestCluster, assert_retained, wait_for, wait_for_status};
@@ -15,30 +16,44 @@ fn format_command(cluster: &TestCluster, arguments: &str, index: u32) -> String 
 
 fn format_proposal(cluster: &TestCluster, reporters: &[u32]) -> String {
     let files = String::from_iter(reporters.iter().map(|index| format!(" report-{index}.json")));
-    format_command(cluster, &format!("propose --out statement.json{files}"), 9)
+    format_command(cluster, &format!("propose --out statement.json{files}"), reporters[0])
+}
+
+fn format_report(cluster: &TestCluster, index: u32) -> String {
+    format_command(cluster, &format!("report --out report-{index}.json"), index)
+}
+
+fn format_approval(cluster: &TestCluster, index: u32) -> String {
+    format_command(cluster, "approve statement.json", index)
+}
+
+fn lose_disks(cluster: &mut TestCluster, indices: &[u32]) {
+    cluster.processes.kill(indices);
+    for index in indices {
+        fs::remove_dir_all(&cluster.processes.get_layout().validators[index].data_dir).unwrap();
+    }
+    cluster.restart(indices);
+}
+
+/// A validator refuses until the halt has lasted long enough.
+fn write_reports(cluster: &TestCluster, reporters: &[u32]) {
+    for &index in reporters {
+        wait_for("the report", || {
+            let mut process = cluster.workspace.spawn(&format_report(cluster, index));
+            wait_for("the exit of the command", || process.poll_exit()).success().then_some(())
+        });
+    }
 }
 
 #[test]
 fn chain_resumes_with_every_saved_block_after_4_of_10_validators_lose_their_disks() {
     let (mut cluster, all) = (TestCluster::start(10), Vec::from_iter(0..10));
     let proofs = [0, 5].map(|index| cluster.save_transaction(index, "before the loss"));
-    let format_report = |cluster: &TestCluster, index| {
-        format_command(cluster, &format!("report --out report-{index}.json"), index)
-    };
     cluster.workspace.spawn(&format_report(&cluster, 9)).assert_exit(1, "so it does not report");
 
-    cluster.processes.kill(&all[..4]);
-    for index in &all[..4] {
-        fs::remove_dir_all(&cluster.processes.get_layout().validators[index].data_dir).unwrap();
-    }
-    cluster.restart(&all[..4]);
+    lose_disks(&mut cluster, &all[..4]);
     // Validator 0 takes no part.
-    for &index in &all[1..] {
-        wait_for("the report", || {
-            let mut process = cluster.workspace.spawn(&format_report(&cluster, index));
-            wait_for("the exit of the command", || process.poll_exit()).success().then_some(())
-        });
-    }
+    write_reports(&cluster, &all[1..]);
     cluster
         .workspace
         .spawn(&format_proposal(&cluster, &all[4..]))
@@ -49,8 +64,6 @@ fn chain_resumes_with_every_saved_block_after_4_of_10_validators_lose_their_disk
             && text.contains("forks the chain unless"),
         "{text}"
     );
-    let format_approval =
-        |cluster: &TestCluster, index| format_command(cluster, "approve statement.json", index);
     cluster.workspace.spawn(&format_approval(&cluster, 0)).assert_exit(1, "has not reported");
     let summary: ForceSummary =
         serde_json::from_str(&cluster.workspace.run(&(format_approval(&cluster, 0) + " --dry-run --json")))
@@ -76,4 +89,40 @@ fn chain_resumes_with_every_saved_block_after_4_of_10_validators_lose_their_disk
         .workspace
         .run(&format!("watch --from-height 1 --count {block_count} --level saved --json {connection}"));
     assert!(text.contains(&summary.block_hash.to_string()), "{text}");
+}
+
+/// The lost disks held the shares of a ceremony, and the full certificates need one of those.
+#[test]
+fn follower_and_derived_shares_outlast_a_forced_handover_of_a_later_epoch() {
+    let (mut cluster, ports) = (TestCluster::start(4), PortRange::reserve(1, None).unwrap());
+    let (address, upstream) = (format!("127.0.0.1:{}", ports.get_port(0)), cluster.get_api_url(3));
+    let connection = format!("--genesis genesis.json --endpoint http://{address}");
+    cluster.workspace.run(&format!(
+        "init --dir follower --genesis genesis.json --api-address {address} --upstream {upstream}"
+    ));
+    let _follower = cluster.workspace.spawn("node --config follower/config.toml");
+    cluster.workspace.run(&format!(
+        "epoch propose --refresh-shares --out change.json --genesis genesis.json --endpoint {upstream}"
+    ));
+    for index in 0..3 {
+        cluster
+            .workspace
+            .run(&format_approval(&cluster, index).replace("force approve statement", "approve change"));
+    }
+    wait_for_status(&format!("http://{address}"), |status| (status.epoch, status.state) == (1, State::Ready));
+    cluster.workspace.run(&format!("submit --text before --level saved {connection}"));
+
+    lose_disks(&mut cluster, &[0, 1]);
+    write_reports(&cluster, &[1, 2, 3]);
+    cluster
+        .workspace
+        .spawn(&format_command(&cluster, "report --out genesis.json", 2))
+        .assert_exit(2, "has other content");
+    cluster.workspace.run(&format_proposal(&cluster, &[1, 2, 3]));
+    cluster.processes.kill(&[0]);
+    [1, 2, 3].into_iter().for_each(|index| drop(cluster.workspace.run(&format_approval(&cluster, index))));
+    wait_for_status(&format!("http://{address}"), |status| (status.epoch, status.state) == (2, State::Ready));
+    cluster.workspace.run(&format!("submit --text after --level saved {connection}"));
+    cluster.restart(&[0]);
+    wait_for_status(&cluster.get_api_url(0), |status| (status.epoch, status.state) == (2, State::Ready));
 }

@@ -120,6 +120,7 @@ impl Chain {
 
     /// Takes over from the chain of the `previous` epoch, whose tip is this one's root.
     pub fn continue_from(&mut self, previous: Self) {
+        debug_assert!(!previous.has_output(), "the previous epoch has undelivered certificates");
         (self.damage, self.unsynced_saved) = (previous.damage, previous.unsynced_saved);
         self.delivered_saved_height = previous.delivered_saved_height;
         self.revision += previous.revision;
@@ -596,6 +597,10 @@ impl Chain {
         if !self.unsynced_saved.is_empty() && !log.is_syncing() && timers.poll(self.saved_sync_at_us) {
             log.request_sync();
         }
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
     }
 
     pub fn take_output(&mut self) -> Option<Output> {

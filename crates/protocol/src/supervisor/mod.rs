@@ -191,7 +191,7 @@ impl Supervisor {
             return true;
         }
         let Some(validator) = &mut self.validator else { return false };
-        if validator.advance(now) {
+        if validator.advance(now) || validator.has_undelivered_output() {
             return true;
         }
         // The driver has taken all outputs of this instance.

@@ -26,6 +26,11 @@ impl Validator {
             follower_until_us.saturating_sub(8000 * self.config.parameters.max_delay_ms);
     }
 
+    /// A saved certificate is delivered without a further effect, so one can remain after [`Validator::advance`].
+    pub(crate) fn has_undelivered_output(&self) -> bool {
+        self.chain.has_output()
+    }
+
     /// Returns the id of a sync that the caller passes to the driver.
     pub(crate) fn reserve_sync(&mut self) -> SyncId {
         self.log.reserve_sync()

@@ -216,3 +216,18 @@ fn validator_with_a_damaged_block_of_the_old_epoch_casts_no_store_vote_in_the_ne
     simulation.network.filter = None;
     simulation.wait_until("a store vote", 30 * SECOND, |_| !votes.borrow().is_empty()).map(drop)
 }
+
+/// Validator 1 is down from before the change, so no vote of the new epoch can expose its log.
+#[test]
+fn lost_log_stays_lost_across_the_entry_without_any_evidence() -> TestResult {
+    let mut simulation = start_change_of_five(&[]);
+    simulation.replace_disk(1, DiskFault::Empty);
+    wait_for_epoch(&mut simulation, 1, 15 * SECOND)?;
+    simulation.wait_for_new_block(&[0], Level::Saved, 10 * SECOND)?;
+    simulation.crash(4);
+    simulation.start(1);
+    simulation.run_for(30 * SECOND)?;
+    let vote_log = simulation.get_validator(1).unwrap().get_health().vote_log;
+    assert_eq!((simulation.get_process_epoch(1), vote_log), (1, VoteLogState::Lost));
+    simulation.finish()
+}

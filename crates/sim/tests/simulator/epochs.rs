@@ -274,7 +274,7 @@ pub fn run_seeds(seeds: Range<u64>, run_seed: fn(u64) -> TestResult) {
 
 #[test]
 fn random_changes_keep_the_promises_under_faults() {
-    run_seeds(0..100, |seed| run_random_changes(seed, 5..=12));
+    run_seeds(0..150, |seed| run_random_changes(seed, 5..=12));
 }
 
 #[test]

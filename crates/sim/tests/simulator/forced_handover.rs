@@ -250,6 +250,22 @@ fn copy_of_a_reported_log_does_not_vote_in_the_next_epoch() -> TestResult {
     simulation.finish()
 }
 
+/// The report turns the copy into a lost log, which the earlier nonce would make current.
+#[test]
+fn repeated_report_keeps_its_nonce_unless_the_log_is_a_copy() -> TestResult {
+    let mut simulation = start_halted(4, 2)?;
+    let first_nonce = collect_reports(&mut simulation, &[0])?.reports[0].nonce;
+    for is_copy in [false, true] {
+        simulation.back_up_disk(0);
+        if is_copy {
+            simulation.replace_disk(0, DiskFault::Copy);
+        }
+        restart_processes(&mut simulation, &[0]);
+        assert_eq!(collect_reports(&mut simulation, &[0])?.reports[0].nonce != first_nonce, is_copy);
+    }
+    Ok(())
+}
+
 /// The last block was built before any report, so the lost logs stay lost, and the next epoch halts without a block.
 #[test]
 fn prepared_last_block_completes_its_change_and_an_epoch_without_blocks_can_end() -> TestResult {
@@ -323,11 +339,10 @@ fn run_random_loss(seed: u64) -> TestResult {
     simulation.run_for(2 * HALT_US)?;
     let statement = collect_reports(&mut simulation, &all)?;
     for &process in &all {
-        if simulation.get_process_epoch(process) == 0 {
-            approve(&mut simulation, &[process], &statement);
-            // The command returns after the sync.
-            simulation.run_for(rng.random_range(10 * MILLISECOND..500 * MILLISECOND))?;
-        }
+        let result = simulation.approve_statement(process, &statement);
+        assert!(matches!(result, Ok(_) | Err(ForceError::EpochEnded(Epoch::ZERO))), "{result:?}");
+        // The command returns after the sync.
+        simulation.run_for(rng.random_range(10 * MILLISECOND..500 * MILLISECOND))?;
         restart_processes(&mut simulation, &[*all.choose(&mut rng).unwrap()]);
     }
     for _ in 0..20 {
