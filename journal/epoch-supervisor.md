@@ -46,3 +46,18 @@ These runs precede the commit gate. They charge no time for CPU work or connecti
 ## Open
 
 - A joiner starts with new timing samples and a small block size.
+
+## The gap on real processes
+
+From 20 to 40 validators under load, 91 of 100 streams ended at the handover, and 18 submissions were refused. The first guess was cold connections and
+timing samples. The logs showed two other causes:
+
+| Cause | Fix |
+|---|---|
+| The start of an epoch woke no replication stream. A joiner got it with the next publication, 250 ms later, or with the heartbeat after 1 s | It wakes them |
+| A joiner began as a validator that had shown no recent block, and a leaver as such a follower | Each role starts with the readiness of the previous one |
+
+Joiners now also listen from their start, both sets connect to up to 40 members of the next one during the ceremony, and a validator that stays keeps its samples.
+The gain of each of these was not measured separately. With all of them, the same run ended no stream, refused nothing and missed no slot. Both runs had a saturated host.
+
+The connections also serve as a condition: a node attests for the new set only after it has reached enough of that. Before, joiners behind a firewall attested over HTTP, and the chain halted.

@@ -43,6 +43,7 @@ fn create_settings() -> ChainSettings {
     let parameters = Parameters::default();
     ChainSettings {
         application: None,
+        retain_blocks: None,
         genesis_time_ms: 1,
         block_interval_ms: 500,
         share_width: 2,

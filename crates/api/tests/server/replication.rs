@@ -121,6 +121,17 @@ async fn epoch_start_follows_the_last_block_unless_the_follower_knows_it() {
     }
 }
 
+/// The next block may need the votes of the joiners that read this stream.
+#[tokio::test]
+async fn epoch_start_waits_for_no_block_and_no_heartbeat() {
+    let mut validator = Validator::start();
+    let (_, start) = validator.store_next_epoch();
+    let mut stream = FrameStream::open(&validator, "from_height=1").await;
+    while stream.read_frame().await.unwrap() != Frame::Heartbeat {}
+    validator.ledger.publish_epoch(start.clone());
+    assert_eq!(stream.read_frame().await, Some(Frame::EpochStart(start)));
+}
+
 #[tokio::test]
 async fn proofs_of_the_epochs_lead_a_verifier_to_the_latest_block() {
     let mut validator = Validator::start();

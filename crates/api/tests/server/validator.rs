@@ -217,6 +217,13 @@ impl Validator {
 
     /// Saves a last block, and continues with 7 new validators.
     pub fn enter_next_epoch(&mut self) -> (FinalBlock, Arc<EpochStart>) {
+        let (last, start) = self.store_next_epoch();
+        self.ledger.publish_epoch(start.clone());
+        (last, start)
+    }
+
+    /// As [`Self::enter_next_epoch`], but publishes only the last block.
+    pub fn store_next_epoch(&mut self) -> (FinalBlock, Arc<EpochStart>) {
         let (next, slot) =
             (self.chain.create_successor(7), self.tip.as_ref().map_or(1, |tip| tip.block.header.slot + 1));
         let last = self.chain.build_last_block(self.tip.as_ref(), slot, &[], &next);
@@ -224,7 +231,6 @@ impl Validator {
         Level::ALL.into_iter().for_each(|level| self.publish_level(&last, level));
         let start = Arc::new(EpochStart::new(next.get_epoch_info(), &last));
         self.writer.append(&[Record::EpochStart(start.clone())]).unwrap();
-        self.ledger.publish_epoch(start.clone());
         (self.chain, self.tip) = (next, Some(last.clone()));
         (last, start)
     }

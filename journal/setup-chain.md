@@ -1,0 +1,25 @@
+# The first keys: `dkg` on a setup chain
+
+## The problem
+
+Whoever ran `genesis` could forge full certificates. The ceremony needs an ordered broadcast, and a new network has no chain yet.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What orders the messages | A coordinator must be trusted not to show different dealings to different operators. A mode without full certificates touches every part | An ordinary chain with a public group secret. Its preliminary certificates still need t vote keys |
+| How operators agree on the roster and options | Comparing files by hand | They determine the setup chain's keys and so its id. The handshake refuses any other |
+| Who signs the genesis | A further round of signatures | Nobody separately. The genesis is a function of that id and of the last block, which t vote keys signed, and each operator computes it |
+| The genesis time | A required option | By default the slot of the last block, which is the same for all |
+| When a node may stop | The others may still need its blocks | 2 s after all vote in epoch 1, or 20 s after its own entry |
+
+## Measured
+
+40 operators on one loaded machine, one of them absent, at width 1, one run: the ceremony was ready after 13 s, and the command ended after 37 s. All 39 wrote the same genesis.
+1,000 operators were not measured.
+
+## Open
+
+- The setup chain is deleted, so an operator that missed it cannot derive its share. It votes without one until a change refreshes the shares.
+- No file lets a third party check afterwards that a genesis came from a ceremony.
