@@ -4,12 +4,19 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
-use tiercert_protocol::{LaneMessage, Message};
+use tiercert_protocol::{Acknowledgement, BatchId, LaneEntry, LaneMessage, Message, Segment};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
-use tiercert_types::{DataPath, Level, Parameters, development::Faults};
+use tiercert_types::{DataPath, Level, Parameters, Transaction, ValidatorIndex, View, development::Faults};
 
 use crate::{
-    admission::build_four_regions, load::*, packets::start_on_links, slow_links::check_overload, support::*,
+    admission::build_four_regions,
+    load::*,
+    packets::start_on_links,
+    slow_links::{
+        build_one_region, check_overload, check_overload_of_one_slow_disk_among_19,
+        check_overload_of_one_slow_link,
+    },
+    support::*,
     trials::run_trials,
 };
 
@@ -171,6 +178,57 @@ fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
         run.check_finality(&Vec::from_iter(0..120))?;
         run.finish_without_refusal(1500)
     });
+}
+
+#[test]
+fn overload_of_one_slow_link_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
+    check_overload_of_one_slow_link(
+        Config { parameters: build_lanes_parameters(), ..build_one_region(7) },
+        2,
+        1500,
+    );
+}
+
+#[test]
+fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms() {
+    check_overload_of_one_slow_disk_among_19(Config {
+        parameters: build_lanes_parameters(),
+        ..build_one_region(19)
+    });
+}
+
+#[test]
+fn extreme_values_in_messages_do_no_harm() -> TestResult {
+    let mut simulation = start_cluster(build_lanes_config(4, &[1]))?;
+    for value in [0, u64::MAX] {
+        let (index, transaction) =
+            (ValidatorIndex(value as u32), Transaction { payload: Default::default(), expires_at_ms: value });
+        let segment =
+            Segment { stream_id: value, offset: value, entries: vec![LaneEntry { transaction, gas: value }] };
+        let id = BatchId { source: index, sequence: value };
+        let acknowledgements = [index, to_index(1)].map(|validator| Acknowledgement {
+            validator,
+            id,
+            repair_wait_us: value as u32,
+        });
+        let messages = [
+            LaneMessage::Transactions { segment: segment.clone(), needs_receipt: true },
+            LaneMessage::ReceiptRequest { stream_id: value },
+            LaneMessage::Receipt { stream_id: value, taken_count: value, is_limited: true },
+            LaneMessage::Offer { segment: segment.clone(), view: View(value), destination: None },
+            LaneMessage::Offer { segment, view: View(value), destination: Some(index) },
+            LaneMessage::StripeRequest { id, stripes: Default::default(), is_query: true },
+            LaneMessage::Acknowledgements(acknowledgements.into()),
+            LaneMessage::Tip { quorum_tip: value, limited_tip: value },
+        ];
+        for (message, process) in
+            messages.iter().flat_map(|message| [0, 2, 3].map(|process| (message, process)))
+        {
+            simulation.inject_message(to_index(1), process, Message::Lane(message.clone()));
+        }
+        simulation.require_inclusion(&[0, 2, 3])?;
+    }
+    simulation.finish()
 }
 
 /// The load is 1.2 times the links of one region, which no quorum needs.

@@ -297,9 +297,12 @@ fn false_disk_rates_do_not_limit_the_load() {
 #[test]
 #[should_panic(expected = "misses in 1 seeds")]
 fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms() {
+    check_overload_of_one_slow_disk_among_19(build_one_region(19));
+}
+
+pub fn check_overload_of_one_slow_disk_among_19(config: Config) {
     run_trials(1, |trial| {
-        let config = Config { regions: vec![0; 19], delays_ms: vec![vec![0]], ..Config::new(19) };
-        let mut run = Run::start(trial, config.with_hosts(19, 4), None)?;
+        let mut run = Run::start(trial, config.clone().with_hosts(19, 4), None)?;
         run.simulation.hosts[2].disk_bytes_per_us = 1;
         (13..19).for_each(|process| run.simulation.crash(process));
         let senders = [Sender::new(0..2, 7_000_000, 30_000..=30_000)];
@@ -342,12 +345,12 @@ fn start_with_one_slow_link(
     Ok(run)
 }
 
-fn build_one_region(validator_count: usize) -> Config {
+pub fn build_one_region(validator_count: usize) -> Config {
     Config { regions: vec![0; validator_count], delays_ms: vec![vec![0]], ..Config::new(validator_count) }
 }
 
 /// Validator 0 has a link of 10 Mbit/s, and f others are down. Measures after 20 s of the overload.
-fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_round_ms: u64) {
+pub fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_round_ms: u64) {
     run_trials(seed_count, |trial| {
         let (validator_count, policy) =
             (config.regions.len(), ExcessPolicy::Queue(Duration::from_millis(100)));

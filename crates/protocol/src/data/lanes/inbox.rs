@@ -47,7 +47,7 @@ impl Inbox {
         chain: &Chain,
         context: &Context,
     ) {
-        if view + 1 < chain.get_view() || view > chain.get_view() + 2 * MAX_LOOKAHEAD_VIEWS {
+        if view < chain.get_view().saturating_sub(1) || view > chain.get_view() + 2 * MAX_LOOKAHEAD_VIEWS {
             return;
         }
         if !self.streams.contains_key(&segment.stream_id) {
