@@ -1,8 +1,8 @@
 # Three data paths in the simulator
 
-**Continue with the lanes (B), but keep them off.** They double the payload of a limited link, keep the round at its floor under
-any load that fits, and keep each client's order. They cost more CPU, and are worse than today's path when relays withhold or links
-lose their rate. Feedback alone (A) gains no throughput, but handles one slow link or disk best.
+**The lanes (B) won, and were then redesigned: [lanes-redesign.md](lanes-redesign.md) has their present state.** This entry describes their
+first version, which is that of commit eafef87. It doubled the payload of a limited link and kept each client's order. It cost more CPU, and was
+worse than today's path when relays withhold or links lose their rate. Feedback alone (A) gains no throughput, but handled one slow link or disk best.
 
 ## Problem
 
@@ -11,7 +11,7 @@ Behind one slow link, a slow disk or a policer, rounds take many seconds.
 
 ## The designs
 
-`DataPath` in `crates/protocol/src/identity.rs` selects one. Only the simulator sets it.
+The parameter `data_path` selects one.
 
 **A, `DataPath::Feedback`** (`data/feedback.rs`). The next limit is the last block's size times 475 ms over the duration of its view.
 That replaces the fitted rate and the limits from stripe spacing, the own uplink and disk rates. Admission, offers, the stall rule and
@@ -122,7 +122,7 @@ path alone moved its `policers` round from 3126/7314 to 2185/5311. Nothing here 
 | Counting repaired stripes as duplicates, up to 2 s | `faulty-withholding` refused 64%, against 1.5% in the first version | Only regular stripes count, up to 1 s: 18% |
 | Limiting a lane whenever its window is full | Bursts filled it on idle links: `rate-10000` had transactions of 839/1319 | Only late acknowledgements limit it: 630/950. `capacity-drop` went from 4155/11705 to 20330/29830, and from 3144/7574 to 2301/7412 at the median validator |
 
-## Before B becomes the default
+## What the first version left open
 
 The tests of `admission`, `censorship`, `epochs`, `faulty_load`, `overload`, `packets`, `shared_links` and `slow_links` ran once with
 `DATA_PATH=lanes`, before the last change above, and without three searches over many seeds. Of 97, 72 passed, some of them as expected
