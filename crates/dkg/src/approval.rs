@@ -112,6 +112,7 @@ impl Proposal {
         let (epoch, change_id, sequence) = (current.epoch, self.change_id, self.sequence);
         BTreeSet::from_iter(&self.approvers).len() == self.signatures.len()
             && self.approvers.len() == self.signatures.len()
+            && !self.approvers.is_empty()
             && self.approvers.iter().zip(&self.signatures).all(|(&validator, &signature)| {
                 Approval { epoch, sequence, change_id, validator, signature }
                     .verify_signature(chain_id, current)
@@ -134,7 +135,9 @@ impl Approvals {
     }
 
     pub fn get_min_sequence(&self, validator: ValidatorIndex) -> u64 {
-        self.find_proposal(validator).map_or(self.started_sequence, |proposal| proposal.sequence) + 1
+        self.find_proposal(validator)
+            .map_or(self.started_sequence, |proposal| proposal.sequence)
+            .saturating_add(1)
     }
 
     pub fn get_max_sequence(&self, fault_bound: usize) -> u64 {
@@ -142,13 +145,13 @@ impl Approvals {
             .proposals
             .iter()
             .flat_map(|proposal| std::iter::repeat_n(proposal.sequence, proposal.approvers.len()));
-        sequences.nth(fault_bound).unwrap_or(self.started_sequence) + SEQUENCE_WINDOW
+        sequences.nth(fault_bound).unwrap_or(self.started_sequence).saturating_add(SEQUENCE_WINDOW)
     }
 
     /// Returns the sequence number for a new change.
     pub fn get_next_sequence(&self, fault_bound: usize) -> u64 {
         let highest = self.proposals.first().map_or(self.started_sequence, |proposal| proposal.sequence);
-        self.get_max_sequence(fault_bound).min(highest + 1)
+        self.get_max_sequence(fault_bound).min(highest.saturating_add(1))
     }
 
     pub fn add_approval(&mut self, approval: &Approval) {

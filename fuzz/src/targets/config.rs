@@ -42,6 +42,7 @@ pub struct ConfigTarget {
 fn create_settings() -> ChainSettings {
     let parameters = Parameters::default();
     ChainSettings {
+        retain_blocks: None,
         application: None,
         retain_blocks: None,
         genesis_time_ms: 1,

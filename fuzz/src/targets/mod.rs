@@ -12,6 +12,7 @@ mod log;
 mod message;
 mod proof;
 mod results;
+mod state_sync;
 mod transport;
 mod validator;
 
@@ -25,7 +26,7 @@ pub trait Target: Send + Sync {
 
 type Constructor = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Constructor); 14] = [
+pub const TARGETS: [(&str, Constructor); 15] = [
     ("application", || Box::new(application::ApplicationTarget::new())),
     ("batch", || Box::new(batch::BatchTarget)),
     ("ceremony", || Box::new(ceremony::CeremonyTarget::new())),
@@ -38,6 +39,7 @@ pub const TARGETS: [(&str, Constructor); 14] = [
     ("message", || Box::new(message::MessageTarget)),
     ("proof", || Box::new(proof::ProofTarget::new())),
     ("results", || Box::new(results::ResultsTarget)),
+    ("state_sync", || Box::new(state_sync::StateSyncTarget::new())),
     ("transport", || Box::new(transport::TransportTarget::new())),
     ("validator", || Box::new(validator::ValidatorTarget)),
 ];

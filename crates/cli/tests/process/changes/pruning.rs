@@ -3,7 +3,13 @@
 //! A node keeps the blocks of its transaction index, about three minutes. So each chain starts with clocks that are
 //! behind, and its blocks become old when the nodes restart with the true time.
 
-use std::{fs, time::SystemTime};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    thread,
+    time::SystemTime,
+};
 
 use serde_json::{Value, json};
 use tiercert_types::{ApplicationState, Role};
@@ -16,11 +22,40 @@ use crate::{
 
 const ARCHIVE: usize = 8;
 const VALIDATORS: [usize; 4] = [0, 1, 2, 3];
+/// The Ed25519 base point.
+const ACCOUNT_KEY: &str = "5866666666666666666666666666666666666666666666666666666666666666";
 const CLOCK_LAG_MS: u64 = 600_000;
 const CLOCK_FAULT: &str = "\n[development.faults]\nclock_offset_us = -600_000_000\n";
 
 fn get_lagging_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - CLOCK_LAG_MS
+}
+
+/// Returns the URL of an endpoint that lists the snapshots of `source_url`, and flips the last bit of each chunk.
+fn serve_false_snapshots(source_url: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut connection in listener.incoming().flatten() {
+            let lines = Vec::from_iter(
+                BufReader::new(&connection).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
+            );
+            let path = lines.first().and_then(|line| line.split(' ').nth(1));
+            let Some(path) = path.filter(|path| path.starts_with("/v1/snapshots")) else { continue };
+            let mut body = fetch_bytes(&format!("{source_url}{path}")).unwrap_or_default();
+            if let Some(byte) = body.last_mut().filter(|_| path != "/v1/snapshots") {
+                *byte ^= 1;
+            }
+            let head =
+                format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\nconnection: close\r\n\r\n", body.len());
+            let _ = connection.write_all(&[head.as_bytes(), &body].concat());
+        }
+    });
+    url
+}
+
+fn fetch_bytes(url: &str) -> Option<Vec<u8>> {
+    ureq::get(url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()
 }
 
 impl Chain {
@@ -45,7 +80,7 @@ impl Chain {
     }
 
     pub fn set_application_command(&self, node: usize, command: &str) {
-        let table = format!("[application]\ncommand = {command:?}\n");
+        let table = format!("[application]\nserve_queries = true\ncommand = {command:?}\n");
         self.edit_file(node, "config.toml", |text| text.replace("[application]\n", &table));
     }
 
@@ -150,7 +185,8 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
 #[test]
 fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
     let mut chain = Chain::new();
-    let application_genesis = json!({"chain_id": "ledger", "app_state": {"accounts": []}});
+    let application_genesis =
+        json!({"chain_id": "ledger", "app_state": {"accounts": [{"key": ACCOUNT_KEY, "balance": 1000}]}});
     fs::write(chain.workspace.get_path("app.json"), application_genesis.to_string()).unwrap();
     let command = format!(
         "{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}} --snapshot-interval 20"
@@ -163,8 +199,7 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     for node in [0, 1, 2] {
         let url = format!("{}/v1/replication/checkpoints/0", chain.get_url(node));
         wait_for("a checkpoint", || {
-            let bytes =
-                ureq::get(&url).config().proxy(None).build().call().ok()?.body_mut().read_to_vec().ok()?;
+            let bytes = fetch_bytes(&url)?;
             (borsh::from_slice::<tiercert_dkg::Checkpoint>(&bytes).unwrap().next_height.0 > height)
                 .then_some(())
         });
@@ -187,12 +222,27 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     chain.generate_keys(4, "");
     chain.initialize_node(4, &format!("--application-genesis app.json --upstream {}", chain.get_url(1)));
     chain.set_application_command(4, &command);
+    let false_source = serve_false_snapshots(chain.get_url(0));
+    let mut sync =
+        chain.workspace.spawn(&format!("sync-state --config node-4/config.toml --endpoint {false_source}"));
+    sync.assert_exit(0, &format!("from {false_source} is unusable: the application"));
+    // A repetition keeps the restored state.
     let summary = chain.sync_state(4, 0);
     let [earliest_height, app_height] =
         ["earliest_height", "app_height"].map(|key| summary[key].as_u64().unwrap());
-    assert!(1 < earliest_height && earliest_height < app_height && app_height % 20 == 0, "{summary}");
+    assert!(1 < earliest_height && app_height > 0 && app_height % 20 == 0, "{summary}");
     chain.spawn_nodes(&[4]);
     chain.wait_until_ready(4, Role::Follower);
+    // The joiner has never executed the block that created the account.
+    let query = format!(
+        "query --path {} --data {ACCOUNT_KEY} --prove {}",
+        tiercert_ledger::ACCOUNT_PATH,
+        chain.format_connection(4)
+    );
+    wait_for_status(&chain.get_url(4), |status| {
+        status.application.as_ref().unwrap().state == ApplicationState::Ready
+    });
+    assert!(chain.workspace.run(&query).contains("e803000000000000"));
     chain.change_members(&[1, 2, 3, 4], "");
 
     // Blocks and results then need both nodes that have skipped the history.
