@@ -21,7 +21,7 @@ async fn thousands_of_changes_do_not_grow_the_heap() {
     let (mut cluster, mut initial_bytes) = (Cluster::new(10), 0);
     (0..2).for_each(|index| cluster.start_node_with(index, |config| config.use_datagrams = true));
     let mut peers = cluster.list_peers();
-    for change_index in 0..3000 {
+    for change_index in 0..6500 {
         if change_index == 500 {
             initial_bytes = get_heap_bytes();
         }
@@ -37,6 +37,7 @@ async fn thousands_of_changes_do_not_grow_the_heap() {
         cluster.nodes[1].messages.clear();
         cluster.nodes.iter_mut().for_each(|node| node.reachability.clear());
     }
+    // On a busy machine the heap can rise once, by up to 250 KB. The limit is 67 bytes for each change.
     let growth_bytes = get_heap_bytes().saturating_sub(initial_bytes);
-    assert!(growth_bytes < 200_000, "the heap grew by {growth_bytes} bytes");
+    assert!(growth_bytes < 400_000, "the heap grew by {growth_bytes} bytes");
 }
