@@ -6,12 +6,12 @@
 use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::Context as _;
-use tiercert_client::{Client, Options};
+use tiercert_client::{Client, Options, Served};
 use tiercert_config::{NodeConfig, NodeKeys};
 use tiercert_devnet::Layout;
 use tiercert_dkg::{Approval, ApprovedChange, Change};
 use tiercert_node::control::{Request, send_request};
-use tiercert_types::{Epoch, EpochInfo, Level};
+use tiercert_types::{Epoch, EpochInfo, Finality, Level};
 use tokio::{runtime::Runtime, task::JoinHandle, time::sleep};
 
 use super::context::{Context, start_runtime};
@@ -124,12 +124,11 @@ impl Operator {
         Ok(directories.into_iter().zip(approvals).collect())
     }
 
-    /// A host without observers learns of the epochs only here.
+    /// Waits for a saved block of `epoch`. A host without observers learns of the epochs only here.
     async fn wait_for_epoch(&self, epoch: Epoch) {
-        while self.client.get_verifier().get_latest_epoch() < epoch {
+        let is_in_epoch = |served: Served<Finality>| served.value.header.get_epoch() >= epoch;
+        while !self.client.get_latest_finality(Level::Saved).await.is_ok_and(is_in_epoch) {
             sleep(POLL_INTERVAL).await;
-            // The client verifies the handover when it meets a block of the next epoch.
-            let _ = self.client.get_latest_finality(Level::Full).await;
         }
         self.context.record_epochs(&self.client);
     }

@@ -21,13 +21,14 @@ use tiercert_client::{Client, Error, Failure, Height, Options};
 use tiercert_types::{Hash, Level, SUCCESS_CODE, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     time::{sleep, timeout},
 };
 
 use super::{
     context::{Context, start_runtime},
     load_partition::LoadPartition,
+    transfers::{Sender, parse_nonce},
 };
 use crate::{
     history::{
@@ -49,6 +50,12 @@ const FIRST_SENDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const BATCH_US: i64 = 50_000;
 const MAX_QUEUED_BATCH_COUNT: usize = 64;
 
+/// The time after a transfer's expiry by which a ready node has executed any block that holds it.
+const EXECUTION_MARGIN_US: i64 = 2_000_000;
+/// A generator asks for at most this many nonces at once, so that a halt causes no flood of queries.
+const MAX_RECOVERY_COUNT: usize = 16;
+const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Some transactions of one generator, and the time before which it gets no others.
 type Batch = (Vec<ScheduledTransaction>, i64);
 
@@ -62,6 +69,7 @@ struct Generator {
     proven_blocks: Mutex<HashSet<(Height, Hash)>>,
     /// The measured transactions without an outcome, plus one until the last of them is dispatched.
     pending_count: AtomicUsize,
+    recovery_permits: Semaphore,
 }
 
 impl Load {
@@ -126,6 +134,7 @@ impl Generator {
             shared_client: context.create_client(options)?,
             proven_blocks: Mutex::default(),
             pending_count: AtomicUsize::new(1),
+            recovery_permits: Semaphore::new(MAX_RECOVERY_COUNT),
         })
     }
 
@@ -214,8 +223,27 @@ impl Generator {
             Some((accounts, sender)) if is_unseen && duplicate.is_none() => {
                 accounts.release_refused_sender(sender)
             }
-            // Its nonce is unknown.
-            _ => {}
+            Some((_, sender)) => {
+                let expiry_us = context.get_expiry_us(&transaction);
+                tokio::spawn(self.clone().recover_account(sender, entry, expiry_us));
+            }
+            None => {}
+        }
+    }
+
+    /// Returns an account to use once its transfer, whose outcome is unknown, can no longer change its nonce.
+    async fn recover_account(self: Arc<Self>, sender: Sender, entry: u32, expiry_us: i64) {
+        self.context.sleep_until(expiry_us + EXECUTION_MARGIN_US).await;
+        let _permit = self.recovery_permits.acquire().await;
+        let accounts = self.context.accounts.as_ref().expect("only a load of transfers has senders");
+        let query = accounts.build_query(&sender);
+        loop {
+            let (client, _) = self.get_client(self.context.replace_leaver(entry));
+            let response = client.query_application(&query).await.ok();
+            if let Some(nonce) = response.and_then(|served| parse_nonce(&served.value)) {
+                return accounts.restore_sender(sender, nonce);
+            }
+            sleep(RECOVERY_RETRY_INTERVAL).await;
         }
     }
 

@@ -1,15 +1,15 @@
 //! The accounts of a load of ledger transfers.
 //!
 //! A transfer is valid only with its account's next nonce. So an account has one transfer in flight, and sends the next
-//! only after a proof of success. Each host has its own accounts.
+//! only once its nonce is known. Each host has its own accounts.
 
 use std::collections::VecDeque;
 
 use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tiercert_ledger::{AccountKey, GenesisAccount, GenesisState, Transfer};
-use tiercert_types::{ByteArray, Hash};
+use tiercert_ledger::{ACCOUNT_PATH, Account, AccountKey, GenesisAccount, GenesisState, Transfer};
+use tiercert_types::{ByteArray, Hash, Query, QueryResponse, SUCCESS_CODE};
 
 use crate::plan::Plan;
 
@@ -33,6 +33,12 @@ fn derive_secret(seed: u64, index: usize) -> SigningKey {
     SigningKey::from_bytes(
         &Hash::compute(&[b"account", &seed.to_be_bytes(), &(index as u64).to_be_bytes()]).0,
     )
+}
+
+pub(super) fn parse_nonce(response: &QueryResponse) -> Option<u64> {
+    let account: Account =
+        borsh::from_slice(&response.value).ok().filter(|_| response.code == SUCCESS_CODE)?;
+    Some(account.nonce)
 }
 
 impl Accounts {
@@ -71,5 +77,20 @@ impl Accounts {
     /// Call it if every node has refused the transfer of `sender` at once, so that its nonce is still unused.
     pub fn release_refused_sender(&self, sender: Sender) {
         self.idle_senders.lock().push_back(sender);
+    }
+
+    /// Returns the query whose response [`parse_nonce`] reads.
+    pub fn build_query(&self, sender: &Sender) -> Query {
+        Query {
+            path: ACCOUNT_PATH.into(),
+            data: self.keys[sender.index].0.into(),
+            app_height: None,
+            prove: false,
+        }
+    }
+
+    /// Call it with the ledger's `nonce`, once the last transfer of `sender` has expired.
+    pub fn restore_sender(&self, sender: Sender, nonce: u64) {
+        self.idle_senders.lock().push_back(Sender { nonce, ..sender });
     }
 }

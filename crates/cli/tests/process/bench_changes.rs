@@ -2,10 +2,11 @@
 
 use std::{fs, path::Path, process::Command};
 
+use tiercert_bench::history::{Event, History};
 use tiercert_devnet::PortRange;
 use tiercert_report::results::Summary;
 
-use crate::support::{ClusterSlot, EXECUTABLE, Workspace};
+use crate::support::{ClusterSlot, EXECUTABLE, Workspace, wait_for};
 
 const PORTS_PER_HOST: usize = 16;
 /// The run lasts until its last epoch has begun. The deadline is long, so that a slow machine causes no timeout.
@@ -28,6 +29,38 @@ fn read_summary(workspace: &Workspace, name: &str) -> Summary {
 
 fn list_set_sizes(summary: &Summary) -> Vec<usize> {
     summary.epochs.iter().map(|epoch| epoch.validators).collect()
+}
+
+fn write_ledger_scenario(workspace: &Workspace) {
+    let ledger = Path::new(EXECUTABLE).with_file_name("tiercert-ledger");
+    let command = format!("'{}' serve --address {{address}} --directory {{directory}}", ledger.display());
+    fs::write(workspace.get_path("scenario.toml"), format!("{SCENARIO}application.command = {command:?}"))
+        .unwrap();
+}
+
+#[test]
+fn set_grows_is_replaced_and_shrinks_under_load_and_faults() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/changes/under-faults.toml");
+    fs::copy(scenario, workspace.get_path("scenario.toml")).unwrap();
+    let mut process = workspace.spawn("bench run scenario.toml --out out");
+    let status = wait_for("the end of the run", || process.poll_exit());
+    assert!(status.success(), "{}{}", process.read_stdout(), process.read_stderr());
+    let summary = read_summary(&workspace, "out");
+    assert_eq!(list_set_sizes(&summary), [4, 7, 7, 5]);
+    assert!(summary.epochs.is_sorted_by(|earlier, later| earlier.first_height < later.first_height));
+    assert!(fs::read_to_string(workspace.get_path("out/report.html")).unwrap().contains("change to epoch 3"));
+    let events = History::read(&workspace.get_path("out/history-0-0.jsonl.gz")).unwrap().events;
+    // 14 nodes have keys, and 3 are followers.
+    for node in 0..17 {
+        assert!(
+            events.iter().any(|event| matches!(event, Event::Accepted(own) if own.validator == node)),
+            "{node}"
+        );
+        assert!(
+            events.iter().any(|event| matches!(event, Event::Disk { validator, .. } if *validator == node))
+        );
+    }
 }
 
 #[test]
@@ -58,10 +91,7 @@ fn three_hosts_approve_one_change_although_one_has_no_clients() {
 #[test]
 fn every_ledger_transfer_gets_a_proof_of_success_through_a_follower() {
     let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
-    let ledger = Path::new(EXECUTABLE).with_file_name("tiercert-ledger");
-    let command = format!("'{}' serve --address {{address}} --directory {{directory}}", ledger.display());
-    fs::write(workspace.get_path("scenario.toml"), format!("{SCENARIO}application.command = {command:?}"))
-        .unwrap();
+    write_ledger_scenario(&workspace);
     workspace.run("bench run scenario.toml --out out --set load.kind=ledger_transfers --set followers=1");
     let summary = read_summary(&workspace, "out");
     let (transactions, executions) = (&summary.transactions, summary.executions.unwrap());
@@ -75,6 +105,23 @@ fn every_ledger_transfer_gets_a_proof_of_success_through_a_follower() {
         .spawn(&format!("bench run scenario.toml --out random {arguments}"))
         .assert_exit(1, "limit is missed");
     assert_eq!(read_summary(&workspace, "random").executions.unwrap().succeeded, 0);
+}
+
+#[test]
+fn accounts_send_again_after_a_halt_has_refused_a_transfer_of_each() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    write_ledger_scenario(&workspace);
+    let kill = "{kind='kill',target.count=4,at_s=0,duration_s=11}";
+    // There are 4,000 accounts, and the halt refuses 4,400 transfers.
+    let load = "{kind='ledger_transfers',transactions_per_second=20,expiry_s=5,subscribers=0,\
+                bursts=[{at_s=0,duration_s=11,transactions_per_second=400}]}";
+    workspace.run(&format!(
+        "bench run scenario.toml --out out --set duration_s=26 --set deadline_ms=4000 --set faults=[{kill}] --set load={load}"
+    ));
+    let summary = read_summary(&workspace, "out");
+    assert!(summary.transactions.refusal_reasons["no_idle_account"] > 0, "{:?}", summary.transactions);
+    let executions = summary.executions.unwrap();
+    assert!(executions.succeeded > 50 && executions.failed == 0, "{executions:?}");
 }
 
 #[test]
