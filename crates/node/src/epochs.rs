@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tiercert_crypto::{BlsScheme, Claim, TransportSecret, Verifier};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{EpochSource, FullProof, NodeIdentity};
 use tiercert_storage::Reader;
 use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId, PublicKey, ValidatorIndex};
 
-use crate::ceremony::CeremonyThread;
+use crate::{ceremony::CeremonyThread, threads::spawn_thread};
 
 pub struct StoredEpochs {
     pub genesis: Arc<Genesis>,
@@ -16,6 +17,7 @@ pub struct StoredEpochs {
     pub vote_key: PublicKey,
     pub transport_secret: TransportSecret,
     pub ceremony: CeremonyThread,
+    pub prepared_scheme: Mutex<Option<(Arc<EpochInfo>, BlsScheme)>>,
 }
 
 /// A validator must not vote by the rules of an earlier version.
@@ -38,16 +40,19 @@ impl StoredEpochs {
         info.find_index(self.get_own_id()).filter(|&index| info.members[index].vote_key == self.vote_key)
     }
 
-    pub fn read_info(&self, epoch: Epoch) -> Option<Arc<EpochInfo>> {
-        match epoch {
-            Epoch::ZERO => Some(Arc::new((&*self.genesis).into())),
-            _ => Some(self.read_start(epoch)?.info.clone()),
+    /// Decodes the keys of the `next` epoch on another thread. At the entry, that would delay each hop of its first round.
+    pub fn prepare_scheme(self: &Arc<Self>, next: Arc<EpochInfo>) {
+        let epochs = self.clone();
+        let prepare = move || {
+            let scheme = epochs.create_scheme(&next).inspect(BlsScheme::precompute_tables);
+            *epochs.prepared_scheme.lock() = Some(next).zip(scheme);
+        };
+        if let Err(error) = spawn_thread("keys", prepare) {
+            tracing::debug!("the keys of the next epoch are decoded at its start: {error:#}");
         }
     }
-}
 
-impl EpochSource for StoredEpochs {
-    fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
+    fn create_scheme(&self, info: &Arc<EpochInfo>) -> Option<BlsScheme> {
         check_protocol_version(info).ok()?;
         let (index, vote_secret) = (self.find_own_index(info)?, self.ceremony.get_vote_secret()?);
         // No ceremony ends with a forced handover, which keeps the shares.
@@ -65,7 +70,21 @@ impl EpochSource for StoredEpochs {
         BlsScheme::new(self.genesis.chain_id, info.clone(), index, vote_secret, share, &self.transport_secret)
             .inspect_err(|error| tracing::error!(%epoch, "this node cannot be a validator: {error}"))
             .ok()
-            .map(|scheme| NodeIdentity { index, scheme: Arc::new(scheme) })
+    }
+
+    pub fn read_info(&self, epoch: Epoch) -> Option<Arc<EpochInfo>> {
+        match epoch {
+            Epoch::ZERO => Some(Arc::new((&*self.genesis).into())),
+            _ => Some(self.read_start(epoch)?.info.clone()),
+        }
+    }
+}
+
+impl EpochSource for StoredEpochs {
+    fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
+        let prepared = self.prepared_scheme.lock().take().filter(|(prepared_info, _)| prepared_info == info);
+        let scheme = prepared.map(|(_, scheme)| scheme).or_else(|| self.create_scheme(info))?;
+        Some(NodeIdentity { index: self.find_own_index(info)?, scheme: Arc::new(scheme) })
     }
 
     fn read_start(&self, epoch: Epoch) -> Option<Arc<EpochStart>> {

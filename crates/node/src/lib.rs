@@ -10,6 +10,7 @@
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
 //! | `ceremony` | evaluates changes of the validator set, and takes part in them |
+//! | `keys` | decodes the keys of the next epoch, once |
 //! | `http` | the client API, the operator's [`control`] socket, the gateway and a leaver's transactions |
 //! | `application`, `results` | execute blocks in the application, and store its results |
 //! | `allocator` | returns freed memory to the kernel |
@@ -99,7 +100,14 @@ pub fn run(config_path: &Path) -> Result<()> {
         Some(((vote_key, transport_secret), network)) => {
             let (genesis, reader, ceremony) =
                 (node.genesis.clone(), node.reader.clone(), node.ceremony.clone());
-            let epochs = StoredEpochs { genesis, reader, vote_key, transport_secret, ceremony };
+            let epochs = StoredEpochs {
+                genesis,
+                reader,
+                vote_key,
+                transport_secret,
+                ceremony,
+                prepared_scheme: None.into(),
+            };
             let index = epochs.find_own_index(&node.ledger.get_epoch_info());
             node.ledger.set_validator_index(index);
             match index {

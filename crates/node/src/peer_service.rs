@@ -152,6 +152,7 @@ impl PeerService {
         }
         let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;
         self.is_next_epoch_reported = true;
+        epochs.prepare_scheme(next_epoch.get_info().clone());
         Some(next_epoch)
     }
 

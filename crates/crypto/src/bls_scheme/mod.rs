@@ -145,6 +145,16 @@ impl BlsScheme {
         )
     }
 
+    /// Computes now what the first certificates would otherwise wait for.
+    pub fn precompute_tables(&self) {
+        self.get_keys();
+        self.get_interpolator();
+    }
+
+    fn get_interpolator(&self) -> &Interpolator {
+        self.interpolator.get_or_init(|| Interpolator::new(self.info.members.len(), self.info.share_width))
+    }
+
     fn get_keys(&self) -> &EpochKeys {
         self.keys.vote_keys.decode_with(decode_trusted_keys);
         &self.keys
@@ -206,11 +216,8 @@ impl BlsScheme {
             && contributors.count() == self.info.get_threshold()
             && members.iter().all(|&member| contributors.contains(member))
             && Bitmap::from_indices(validator_count, members.iter().copied()).count() == members.len();
-        is_well_formed.then(|| {
-            self.interpolator
-                .get_or_init(|| Interpolator::new(validator_count, self.info.share_width))
-                .compute_coefficients(contributors, members.iter().copied())
-        })
+        is_well_formed
+            .then(|| self.get_interpolator().compute_coefficients(contributors, members.iter().copied()))
     }
 
     fn compute_partial_key(&self, contributors: &Bitmap, part: &Bitmap) -> Option<G2Affine> {
