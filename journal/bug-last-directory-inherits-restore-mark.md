@@ -16,4 +16,7 @@ and a rolled-back log without its last vote then passed for current. `start_on_a
 **Also rejected on paper.** Recording every vote's position in the floor file, and exempting the log that matches. It puts a second file on the path of each vote.
 A snapshot of the whole machine rolls that file back too, and every file is then as in this case.
 
+**No rule on the files can fix it.** A snapshot of the whole machine equals a machine that was killed at that moment. So the current directory of this case and a rolled-back one that has
+since voted have the same bytes, inodes and floor file, after the same commands. Only the operator or t peers can tell them apart, and those are the two ways in which the mark ends.
+
 **Test.** `last_directory_that_replaces_a_marked_backup_is_current` is expected to fail.

@@ -21,15 +21,40 @@ All figures below are simulated, with the default genesis.
 | The last validator of a region failed its trial after 2 s | Nobody sends certificates to an inactive region | It pulls them every 150 ms: 7 of 7. Ignoring the requests of other silent validators did not help |
 | After the only bridge of a slow path resumed, all refused until the run ended, a minute later | A minority of a region has no activity report, so the roles stayed with stopped validators. It also followed every undo in a drained region | A store vote as a claim: 7 s of refusals. Sent at once, and cancelling the announced exit: 1.8 s |
 
+## Cut links
+
+The first tests with cut links judged the median validator, and allowed 20 s of refusals after a failed trial. They now judge every validator: no refusal during a successful
+drain or after a stop, and at most 3 s after a failed trial. In that form, 10 of 146 clusters failed.
+
+**The first guess was wrong:** that a drained validator still helps its peers, so that its stop removes something. It sends only requests. Two controls showed the rest:
+
+| Control | Result |
+|---|---|
+| No drain at all, for 100 s | Only 2 of the 146 had refusals: the 130 validators below, and one of 5 with a single link, for under 0.2 s every 20 s |
+| Drains without the stops | 9 of the same 10 clusters failed. The tenth had refused for 0.2 s at one validator |
+
+So drains exposed faults of the overlay, by leaving so few validators that every vote counted. The fixes were added in this order, and each row shows the state before and after its own.
+
+| Symptom | Cause | Fix | After |
+|---|---|---|---|
+| 22 validators, 30% of the links cut: refusals for over 20 s after a failed trial. 100 and 10%: 2.2 s after a stop | The combiners of a shard heard different voters. Their sums overlapped, so 16 votes counted as 12. Each view waited for the collectors, and that raised the timeouts to 1.25 s | A voter that misses a combiner also sends its vote to the aggregators. They add it to their region's sum, and prefer the sum with the most other signers | f validators drain in both, with no refusal |
+| 60 validators: 17 s after a failed trial. Added with the first fix | A region's last active member reached no other region. It held all roles, and its reports on the others reached no proposer | Claims count while at most two members, a minority, are active | At most 3 s |
+| A validator refused for good after a successful drain | It reached only the drained one, whose trial saw just the chain | The trial is announced, and a peer that stops being ready objects | The trial fails |
+| 130 validators, no links within a host: up to 3.2 s in 25, without any drain | Blocks were requested from the own host, one member after another | A host that has been silent for 3 s is passed over. Doing that for unstored blocks alone left 2.3 s | None in 100 s |
+| 7 validators: 6 s after a failed trial | A probe times out only beside an answer from the same region, so the validator kept pulling from regions that it did not reach | A whole round of link probes without a message makes a peer silent | At most 3 s |
+| 16 validators: 4.2 s after a failed trial | A catch-up waited 2.2 s for holders in a silent region | An isolated validator does not wait | 2 s |
+
+**Objections** were first rejected, because one faulty validator can fail every trial. But that only withholds a confirmation, and names the peer, whereas a wrong confirmation ends a service.
+Objecting 625 ms before a refusal, as the draining validator does, was tried. Peers on slow links are often that close, so 0 of 7 drained beside a slow region of two, and 4 of 6 beside a slow path.
+An announcement to all validators would cost n handshakes for each drain. A peer that depends on the validator sends it messages, so only those get one.
+
 ## What remains
 
-All of it needs cut links. In the five cases and on slow links, no successful drain and no stop caused a refusal.
-
-- The trial sees the chain and its own readiness. A peer that reaches only the drained validator refuses from then on. With 130 validators and a fifth of the links cut, single
-  validators refuse for up to 1.4 s now and then, whether the drained ones are stopped or not. So most tests with cut links judge the median validator. A veto by peers would let one faulty validator block every drain.
-- With 100 validators and a tenth of the links cut, the median validator refused for 0.8 s after the 32nd stop. With 130 and a fifth, it did for 5.6 s after the 17th. The cause was not traced.
-- Of 7 validators, two drained while a third got no prepare proofs. Within 12 s of the second success finality stalled, identically with and without the stop. The cause was not traced.
-- With 30% of the links of 22 cut and 6 stopped, the failed trial of a seventh left all refusing for over 20 s. So did a trial of three in a region of 20 of which one reaches only that region. The cause was not traced.
+- Of 7 validators, two drain while a third gets votes but no prepare proofs. As an aggregator it forms most proofs itself, and proposals carry the others. Finality stalls once another region
+  forms the proof just before its turn, since that region then sends no sum. The trial's 40 views need not include that order, and it is the same without the stop. Every answer to its requests is a proof,
+  so no change of the overlay helps: it is a third faulty validator where f is 2. Service returns with its links.
+- With no links within the hosts of 130 validators, most trials fail, because the draining validator itself comes close to refusing.
+- A peer that has no link to the draining validator cannot object. No test has shown harm to one.
 
 ## The attempt at the margin's three cases of delay
 

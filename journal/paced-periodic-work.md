@@ -32,4 +32,27 @@ The later commit also has the commit gate and the supervisor, so this does not i
 | Refused transactions | 0, 5,352, 4,537 | 0, 0, 0 |
 | CPU for each validator and block, ms | 11.1, 10.9, 10.6 | 11.3, 11.3, 10.8 |
 
-Every run still has a round of 1.5 to 1.6 s. Its cause is not known.
+Every run still has a round of 1.5 to 1.6 s.
+
+## The remaining slow rounds
+
+The guesses were the change of segment, the step of the roles at view 111, and the expiry of failures. A build that logged every proposal, skip vote, change of segment, late timer and
+sync of over 150 ms ran `zaredo.toml` six times, beside samples of `/proc/stat` and `/proc/diskstats`. Every second run omitted the check of the active segment. Steal time was at most 0.2%.
+
+| Check | Reads a second | Full p50 / p99, ms | Missed slots | Syncs over 150 ms | Slots near which the slow episodes began |
+|---|---|---|---|---|---|
+| On | 4,298 | 480 / 1,849 | 9 | 37,608 | 135, 205 (until 260) |
+| Off | 12 | 468 / 1,435 | 1 | 16,672 | 115, 190, 260 |
+| On | 4,274 | 478 / 1,839 | 12 | 46,499 | 135 (until 195), 250 |
+| Off | 11 | 466 / 1,434 | 1 | 12,435 | 130, 190, 260 |
+| On | 4,490 | 469 / 1,215 | 0 | 8,618 | 145, 215, 280 |
+| Off | 11 | 469 / 1,593 | 0 | 7,247 | 155, 225 |
+
+**All three guesses were wrong.** No view was skipped, no segment changed in the slowest rounds, and 1,000 simulated validators had no round over 425 ms in 140 s.
+In every slow episode nearly all validators have syncs of 300 to 800 ms, while the cores are less busy than usual. Rounds then exceed 500 ms, each proposer is later than the last, and one misses its slot.
+
+The episodes recur about every 70 slots, or 35 s, at no fixed height, and the disk gets no additional writes in them. No timer of a validator has that period. It is that of Linux's default
+writeback, 30 s plus 5, so the likely cause is the hypervisor flushing the 270 MB/s that the virtual disk takes. That could not be observed from inside, and no run without validators has tested it.
+
+The check's reads do not cause the episodes. They may prolong them: two of its three runs had one of about 30 s, and no other run had. Three runs do not establish that, and the check was kept.
+Three earlier runs with 3 to 24% steal time in their slowest rounds had medians of 686 to 918 ms, and showed nothing.
