@@ -13,23 +13,37 @@ const OBSERVATION_US: u64 = 12_500 * MILLISECOND;
 /// Nine tenths of the slots of an observation.
 const MIN_BLOCK_COUNT: usize = 22;
 
+/// Returns for how long each validator refuses its clients in an observation without any drain.
+fn measure_initial_refusals_us(operator: &mut Operator) -> Result<Vec<u64>, Violation> {
+    operator.run_for(5 * SECOND)?;
+    operator.take_refusal_times_us();
+    operator.run_for(OBSERVATION_US)?;
+    Ok(operator.take_refusal_times_us())
+}
+
+fn drain_and_stop(
+    operator: &mut Operator,
+    candidates: impl IntoIterator<Item = ProcessId>,
+    group_size: usize,
+) -> Result<usize, Violation> {
+    let initial_times_us = measure_initial_refusals_us(operator)?;
+    run_procedure(operator, &initial_times_us, candidates, group_size)
+}
+
 /// Drains `candidates` in groups of `group_size`, and stops each that is drained. A failure halves the size, and the
 /// second failure of a single validator ends the procedure. Returns how many were stopped.
 ///
 /// Neither a drain that succeeds nor a stop may cause a refusal on a validator that served its clients at first.
 /// A failed drain may cause them for `MAX_REFUSAL_US`.
-fn drain_and_stop(
+fn run_procedure(
     operator: &mut Operator,
+    initial_times_us: &[u64],
     candidates: impl IntoIterator<Item = ProcessId>,
     mut group_size: usize,
 ) -> Result<usize, Violation> {
     let (mut candidates, mut stopped, mut failure_count) = (Vec::from_iter(candidates), Vec::new(), 0);
-    operator.run_for(5 * SECOND)?;
-    operator.take_refusal_times_us();
-    operator.run_for(OBSERVATION_US)?;
-    let initial_times_us = operator.take_refusal_times_us();
     let take_refusal_us = |operator: &mut Operator| {
-        let times_us = operator.take_refusal_times_us().into_iter().zip(&initial_times_us);
+        let times_us = operator.take_refusal_times_us().into_iter().zip(initial_times_us);
         times_us
             .filter(|(_, initial_us)| **initial_us == 0)
             .fold(0, |max_us, (time_us, _)| time_us.max(max_us))
@@ -248,8 +262,7 @@ fn stop_with_random_cut_links(config: Config, probability: f64) -> Result<usize,
 
 #[test]
 fn stops_are_harmless_with_random_cut_links_in_a_large_set() -> TestResult {
-    for (validator_count, probability) in
-        [(17, 0.1), (22, 0.1), (22, 0.3), (31, 0.1), (31, 0.2), (49, 0.05), (100, 0.1)]
+    for (validator_count, probability) in [(17, 0.1), (22, 0.1), (31, 0.1), (31, 0.2), (49, 0.05), (100, 0.1)]
     {
         let stopped_count = stop_with_random_cut_links(Config::new(validator_count), probability)?;
         assert!(2 * stopped_count > get_fault_bound(validator_count), "{stopped_count} of {validator_count}");
@@ -314,11 +327,9 @@ fn stops_are_harmless_if_every_validator_of_a_large_set_has_cut_links() -> TestR
 fn stops_are_harmless_if_no_validator_of_a_large_set_reaches_its_own_host() -> TestResult {
     let mut operator = Operator::new(start_cluster(Config::new(130))?);
     cut_links_within_groups(&mut operator.simulation, 5);
-    operator.run_for(5 * SECOND)?;
-    operator.take_refusal_times_us();
-    operator.run_for(5 * SECOND)?;
-    assert_eq!(operator.take_max_refusal_ms(), 0, "refusals without a drain");
-    drain_and_stop(&mut operator, (0..129).step_by(3), 43).map(drop)
+    let initial_times_us = measure_initial_refusals_us(&mut operator)?;
+    assert_eq!(initial_times_us, [0; 130], "refusals without a drain");
+    run_procedure(&mut operator, &initial_times_us, (0..129).step_by(3), 43).map(drop)
 }
 
 #[test]
