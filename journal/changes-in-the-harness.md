@@ -37,5 +37,5 @@ followers and the shorter wait for complaints.
 - During the dealings of 250 to 500 the machine was 92% busy: 33% in the ceremony threads, and 14% in copies to the page cache. With the data on its
   disk instead of in memory, the slowest of those rounds took 3.3 s instead of 1.8 s.
 - The guess that late connections caused the slow handover at 500 was wrong: early ones changed nothing there. `perf` shows all cores busy for 3 s. For each
-  node, 26 ms decode vote keys on the main thread, 16 ms read from peer sessions, and 7 ms aggregate the survey's answers. Decoding the keys during the ceremony is untried.
+  node, 26 ms decode vote keys on the main thread, 16 ms read from peer sessions, and 7 ms aggregate the survey's answers. Nodes now decode the keys once the change is ready, which is not measured.
 - 500 to 1,000 did not start: the harness's estimate of its data exceeded the 79 GB of that disk.
