@@ -44,7 +44,6 @@ fn create_settings() -> ChainSettings {
     ChainSettings {
         retain_blocks: None,
         application: None,
-        retain_blocks: None,
         genesis_time_ms: 1,
         block_interval_ms: 500,
         share_width: 2,
