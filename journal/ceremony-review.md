@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read `crates/dkg`, `crates/crypto/src/secret/ceremony` and the node's ceremony thread at 5495b0f.
 It is a model's review, and neither a human audit nor a proof. **It found no way for f faulty validators to learn the group secret or a share
-that a correct validator uses, or to make a full certificate with fewer than t shares.** It found three ways to stop progress, listed at the end.
+that a correct validator uses, or to make a full certificate with fewer than t shares.** It found four ways to stop progress, listed below.
 
 ## The argument that was checked
 
@@ -47,14 +47,22 @@ No file or log held a new share or a group secret in plain form. `crates/dkg/che
 
 ## Ways to stop progress
 
-None of these breaks P1 to P4. I derived the first two by reading, and did not run them.
+None of these breaks P1 to P4. I derived the first three by reading, and did not run them.
 
 - **A denied share can halt full certificates within the fault bound.** From 13 validators on, the default lets f'/4 be absent. One faulty dealer denies them their
   shares, and f' faulty attesters then withhold theirs. The docs give the margin. But the change that would supply the shares needs new blocks, which stop
   8 heights after the last full certificate. Setting `min_attestations` to n' excludes this.
 - **A faulty dealer can fail a change anonymously,** by making an absent validator's share key the identity. It can choose that commitment only if more than
   f' of the new set are faulty or absent. The operators then know no dealer to remove.
-- **An attestation says nothing about the peer network.** Joiners attest through their upstreams. With their peer traffic blocked, or their peer port in use,
-  4 validators grew to 7 and finality halted. That was shown on real processes.
+- **A second `dkg` from new directories, with the same keys, roster and options, has the same change id.** A faulty proposer can then replay the first run's messages.
+  Attestations name no dealings, so replayed ones freeze a dealing that denies every share. Replayed dealings can also repeat the first group secret, so after a
+  leak of shares use new keys or another `--genesis-time-ms`.
+- **An attestation said nothing about the peer network or the application.** Joiners attested through their upstreams. With their peer traffic blocked,
+  4 validators grew to 7 on real processes, and finality halted. Both are now conditions of an attestation.
 
-Not reviewed: `blst`, timing and memory side channels beyond the choice of constant-time functions, the first ceremony of a chain without a dealer, and the forced handover.
+## The first ceremony
+
+I read `dkg` at aaf122a. The public group secret of its setup chain forges only full certificates, and the ceremony reads blocks with a preliminary one. The setup chain's
+last blocks are signed with the real shares, but under another chain id. That chain is then deleted, so unlike later shares, `share.key` needs a backup.
+
+Not reviewed: `blst`, timing and memory side channels beyond the choice of constant-time functions, and the forced handover.
