@@ -1,0 +1,451 @@
+# Journal
+
+Each file records a decision or a bug: the problem, the options and what failed. An entry describes the code at the time of writing.
+The [manual](../README.md#documentation) describes the present, and [known issues](../README.md#known-issues) lists the bugs that are open.
+
+Each topic lists its decisions, the key ones first, and then its bugs, whose file names begin with `bug-`.
+
+## Consensus and timeouts
+
+- [certificate-design](certificate-design.md): the preliminary and the full certificate
+- [verification](verification.md): a model for the rules, a simulator for the code
+- [restructure](restructure.md): the small safety core
+- [proposer-schedule](proposer-schedule.md)
+- [view-timeouts](view-timeouts.md)
+- [windows](windows.md): limits on heights that cannot halt the chain
+- [commit-gate-misses](commit-gate-misses.md): fault tests that failed with the commit gate
+- [slow-rounds](slow-rounds.md): slow, silent and withholding validators
+- [censorship](censorship.md): a fair pool, and a cap on the schedule's debt
+- [work-budget](work-budget.md): one budget for the work that peers cause
+
+Bugs:
+
+- [duplicate-transactions-stall-finality](bug-duplicate-transactions-stall-finality.md)
+- [early-proposal-skips-substitute](bug-early-proposal-skips-substitute.md)
+- [gatherer-pays-for-forged-surveys](bug-gatherer-pays-for-forged-surveys.md)
+- [integer-wraps-after-long-outage](bug-integer-wraps-after-long-outage.md)
+- [invalid-share-budget](bug-invalid-share-budget.md): invalid shares cost a quarter of a core
+- [invented-shares-mutant-survives](bug-invented-shares-mutant-survives.md)
+- [k11-pause-after-sudden-delay](bug-k11-pause-after-sudden-delay.md)
+- [k4-final-without-quorum](bug-k4-final-without-quorum.md)
+- [k8-late-inclusion](bug-k8-late-inclusion.md)
+- [k9-silent-middle-region](bug-k9-silent-middle-region.md)
+- [long-links-skip-correct-proposers](bug-long-links-skip-correct-proposers.md)
+- [partial-proposals-renew-slack](bug-partial-proposals-renew-slack.md): colluding proposers extended every view
+- [pings-without-budget](bug-pings-without-budget.md)
+- [repeated-offer-waits-for-batch](bug-repeated-offer-waits-for-batch.md)
+- [survey-path-blames-correct-validators](bug-survey-path-blames-correct-validators.md)
+
+## Overlay and routing
+
+- [overlay-and-roles](overlay-and-roles.md)
+- [failover](failover.md): one mechanism for all failed roles
+- [merge-scope](merge-scope.md): one global signer set, or a merge in each region
+- [fault-latency](fault-latency.md): measured latency under faults
+
+Bugs:
+
+- [false-reports-delay-merges](bug-false-reports-delay-merges.md)
+- [false-reports-displace-substitute](bug-false-reports-displace-substitute.md)
+- [line-of-validators-halts](bug-line-of-validators-halts.md)
+- [merge-failover-backlog](bug-merge-failover-backlog.md)
+- [one-remaining-link-stalls](bug-one-remaining-link-stalls.md)
+- [opposite-vote-keys](bug-opposite-vote-keys.md): they made a correct combiner send an invalid aggregate
+- [route-exchange-prevents-recovery](bug-route-exchange-prevents-recovery.md)
+- [routing-oscillates](bug-routing-oscillates.md)
+- [slow-rounds-at-1000-validators](bug-slow-rounds-at-1000-validators.md)
+
+## Cryptography and CPU time
+
+- [share-checking](share-checking.md)
+- [vector-arithmetic](vector-arithmetic.md): the cost of pairings and point operations
+- [secrets](secrets.md): keeping them out of freed memory and the vector arithmetic
+- [cpu-roofline](cpu-roofline.md): a validator's CPU time for one block
+- [critical-path-cpu](critical-path-cpu.md)
+- [one-machine-timing](one-machine-timing.md): the gain of each optimization
+
+## Epochs and key ceremonies
+
+- [epoch-supervisor](epoch-supervisor.md): one protocol instance for each epoch
+- [key-ceremony](key-ceremony.md)
+- [setup-chain](setup-chain.md): the first keys, without a dealer
+- [forced-handover](forced-handover.md): resuming a halted chain
+- [peer-set](peer-set.md): changing peers and the protocol version at run time
+- [leavers](leavers.md)
+- [handover-review](handover-review.md)
+- [ceremony-review](ceremony-review.md)
+
+## Applications and followers
+
+- [application-executor](application-executor.md)
+- [execution-votes](execution-votes.md)
+- [application-limits](application-limits.md): gas, execution time and `drain`
+- [example-ledger](example-ledger.md)
+- [followers](followers.md)
+
+## Block dissemination and network
+
+- [data-path-designs](data-path-designs.md): three designs compared
+- [lanes-redesign](lanes-redesign.md)
+- [data-path](data-path.md): a block on a network with MTU 1,500 and loss
+- [dissemination](dissemination.md): whole blocks against stripes
+- [block-relays](block-relays.md)
+- [large-blocks](large-blocks.md)
+- [datagrams](datagrams.md)
+- [transport](transport.md)
+- [transport-large-messages](transport-large-messages.md)
+
+Bugs:
+
+- [k12-pacer-overshoots-on-delay](bug-k12-pacer-overshoots-on-delay.md)
+- [k16-unfinished-handshakes](bug-k16-unfinished-handshakes.md): they delayed incoming peer connections
+- [oversized-stripe-layout](bug-oversized-stripe-layout.md): a faulty proposer could exhaust memory
+- [upgrade-shares-protocol-version](bug-upgrade-shares-protocol-version.md): incompatible builds had the same version
+- [wrong-parity-costs-next-view](bug-wrong-parity-costs-next-view.md)
+
+## Overload and admission
+
+- [overload](overload.md)
+- [rate-model](rate-model.md): block size, admission and forwarding from measurements
+- [admission-overrun](admission-overrun.md): when every view exceeds its slot
+- [slow-links](slow-links.md)
+
+Bugs:
+
+- [accepted-large-expire](bug-accepted-large-expire.md)
+- [admission-refuses-load-that-fits](bug-admission-refuses-load-that-fits.md)
+- [full-backlog-503](bug-full-backlog-503.md)
+- [k5-faulty-region-limits-blocks](bug-k5-faulty-region-limits-blocks.md)
+- [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
+- [large-transaction-starved](bug-large-transaction-starved.md)
+- [long-interval-overload-expires](bug-long-interval-overload-expires.md)
+- [long-interval-overload-refuses](bug-long-interval-overload-refuses.md)
+- [moving-overload-expires](bug-moving-overload-expires.md)
+- [noisy-samples-set-block-limit](bug-noisy-samples-set-block-limit.md)
+- [one-slow-link-prolongs-rounds](bug-one-slow-link-prolongs-rounds.md)
+- [short-outages-shrink-blocks](bug-short-outages-shrink-blocks.md)
+- [slow-disks-prolong-rounds](bug-slow-disks-prolong-rounds.md)
+- [successive-bursts-expire](bug-successive-bursts-expire.md)
+
+## Catch-up
+
+- [catch-up](catch-up.md)
+- [catch-up-hedging](catch-up-hedging.md): a slow answer against a lost request
+
+Bugs:
+
+- [brief-loss-slows-catch-up](bug-brief-loss-slows-catch-up.md)
+- [catch-up-limit-halves-at-each-lag](bug-catch-up-limit-halves-at-each-lag.md)
+- [delay-step-starves-catch-up](bug-delay-step-starves-catch-up.md)
+- [distant-validator-never-rejoins](bug-distant-validator-never-rejoins.md)
+- [full-blocks-stall-catch-up](bug-full-blocks-stall-catch-up.md)
+- [hedges-delay-full-blocks](bug-hedges-delay-full-blocks.md)
+- [jitter-or-policer-starves-catch-up](bug-jitter-or-policer-starves-catch-up.md)
+- [k7-catch-up-starves-under-load](bug-k7-catch-up-starves-under-load.md)
+- [lossy-udp-starves-catch-up](bug-lossy-udp-starves-catch-up.md)
+- [region-never-catches-up](bug-region-never-catches-up.md)
+- [region-never-catches-up-over-tcp](bug-region-never-catches-up-over-tcp.md)
+- [repeated-pause-blocks-catch-up](bug-repeated-pause-blocks-catch-up.md)
+- [restart-triggers-catch-up-limit](bug-restart-triggers-catch-up-limit.md)
+- [slow-host-root](bug-slow-host-root.md): a faulty validator could prolong its host's catch-up
+
+## Readiness and clocks
+
+- [readiness](readiness.md)
+- [negative-answers](negative-answers.md): when `expired` and 404 are safe
+- [wrong-clock](wrong-clock.md)
+
+Bugs:
+
+- [correct-clock-blamed](bug-correct-clock-blamed.md)
+- [k1-stale-ready-after-clock-correction](bug-k1-stale-ready-after-clock-correction.md)
+- [k10-halt-after-clock-correction](bug-k10-halt-after-clock-correction.md)
+- [k14-heartbeat-after-sigcont](bug-k14-heartbeat-after-sigcont.md): a heartbeat without a quorum
+- [omitted-nonces-cause-refusals](bug-omitted-nonces-cause-refusals.md)
+- [one-failure-with-slow-syncs-causes-refusals](bug-one-failure-with-slow-syncs-causes-refusals.md)
+- [one-slow-clock-keeps-the-bound](bug-one-slow-clock-keeps-the-bound.md): correct validators stayed at `wrong_clock`
+- [ping-backoff-after-delay](bug-ping-backoff-after-delay.md)
+- [ready-before-catch-up-after-restart](bug-ready-before-catch-up-after-restart.md)
+- [restart-with-one-link-down](bug-restart-with-one-link-down.md)
+- [slewed-clock-prolongs-readiness](bug-slewed-clock-prolongs-readiness.md)
+- [slow-syncs-cause-refusals](bug-slow-syncs-cause-refusals.md)
+- [view-spin-after-clock-step](bug-view-spin-after-clock-step.md)
+
+## Draining and the quorum margin
+
+- [drain](drain.md): a trial decides whether a validator may stop
+
+Bugs:
+
+- [healthy-validators-reported-down](bug-healthy-validators-reported-down.md)
+- [majority-margin-allows-slow-stop](bug-majority-margin-allows-slow-stop.md)
+- [margin-allows-halting-stop](bug-margin-allows-halting-stop.md)
+- [margin-assumes-working-links](bug-margin-assumes-working-links.md)
+- [margin-counts-slow-region](bug-margin-counts-slow-region.md)
+- [margin-counts-slow-validator](bug-margin-counts-slow-validator.md)
+- [margin-frozen-on-hung-disk](bug-margin-frozen-on-hung-disk.md)
+- [margin-ignores-intermittently-slow-path](bug-margin-ignores-intermittently-slow-path.md)
+- [margin-ignores-links](bug-margin-ignores-links.md)
+- [margin-ignores-slow-path](bug-margin-ignores-slow-path.md)
+- [margin-misses-irregular-syncs](bug-margin-misses-irregular-syncs.md)
+- [negative-margin-while-ready](bug-negative-margin-while-ready.md)
+- [non-voter-counts-as-fast-disk](bug-non-voter-counts-as-fast-disk.md)
+- [quorum-margin-before-genesis](bug-quorum-margin-before-genesis.md)
+- [quorum-margin-counts-slow-clock](bug-quorum-margin-counts-slow-clock.md)
+- [ready-while-handing-over](bug-ready-while-handing-over.md)
+- [sigterm-exceeds-ten-seconds](bug-sigterm-exceeds-ten-seconds.md)
+- [small-region-keeps-roles](bug-small-region-keeps-roles.md)
+
+## Restarts and restores
+
+- [restart-floor](restart-floor.md): why it is P+3
+- [restart-evidence](restart-evidence.md): how a validator detects an old log
+- [surveys](surveys.md): a start with linear work
+
+Bugs:
+
+- [btrfs-power-cut-makes-copies](bug-btrfs-power-cut-makes-copies.md)
+- [catch-up-hides-first-log](bug-catch-up-hides-first-log.md)
+- [copy-undetected-without-birth-time](bug-copy-undetected-without-birth-time.md)
+- [empty-start-outdates-current-log](bug-empty-start-outdates-current-log.md)
+- [floor-file-misses-unconfirmed-start](bug-floor-file-misses-unconfirmed-start.md)
+- [floor-file-segment-number](bug-floor-file-segment-number.md)
+- [floor-file-written-before-segment](bug-floor-file-written-before-segment.md)
+- [init-backup-restarts-chain](bug-init-backup-restarts-chain.md)
+- [k2-lost-log-completes-fork](bug-k2-lost-log-completes-fork.md)
+- [k2-withheld-vote-is-sent](bug-k2-withheld-vote-is-sent.md)
+- [k3-double-vote-after-restore](bug-k3-double-vote-after-restore.md)
+- [key-backup-has-outdated-genesis](bug-key-backup-has-outdated-genesis.md)
+- [last-directory-inherits-restore-mark](bug-last-directory-inherits-restore-mark.md)
+- [lost-active-logs-halt-chain](bug-lost-active-logs-halt-chain.md)
+- [mark-restored-accepts-lost-log](bug-mark-restored-accepts-lost-log.md)
+- [move-erases-restore-mark](bug-move-erases-restore-mark.md)
+- [old-first-log-forgets-copy](bug-old-first-log-forgets-copy.md)
+- [remounted-disk-is-rollback](bug-remounted-disk-is-rollback.md)
+- [restart-beside-a-cut-link-halts](bug-restart-beside-a-cut-link-halts.md)
+- [restore-over-data-confirms-gap](bug-restore-over-data-confirms-gap.md)
+- [restored-segments-never-synced](bug-restored-segments-never-synced.md)
+- [returned-active-log-stays-lost](bug-returned-active-log-stays-lost.md)
+- [sequential-restores-fork](bug-sequential-restores-fork.md)
+- [status-before-first-assessment](bug-status-before-first-assessment.md)
+
+## Storage and pruning
+
+- [storage-layout](storage-layout.md)
+- [storage-torn-tail](storage-torn-tail.md): an incomplete write against damage
+- [pruning-and-state-sync](pruning-and-state-sync.md)
+- [pruning-storage](pruning-storage.md): where the earliest height and the epoch are stored
+- [paced-periodic-work](paced-periodic-work.md): periodic reads of the active segment
+
+Bugs:
+
+- [absent-segment-lowers-tip](bug-absent-segment-lowers-tip.md)
+- [damaged-active-log-hides-final-block](bug-damaged-active-log-hides-final-block.md)
+- [directory-lock-network-file-system](bug-directory-lock-network-file-system.md)
+- [error-taken-for-answer](bug-error-taken-for-answer.md): failed system calls
+- [foreign-segments-are-served](bug-foreign-segments-are-served.md)
+- [index-rebuild-hides-old-segment](bug-index-rebuild-hides-old-segment.md)
+- [large-sectors](bug-large-sectors.md): writes failed on 16 KiB sectors
+- [long-gap-hides-missing-segment](bug-long-gap-hides-missing-segment.md)
+- [lost-active-log-hides-missing-segment](bug-lost-active-log-hides-missing-segment.md)
+- [missing-segment-of-repairs](bug-missing-segment-of-repairs.md): some missing blocks went unnoticed
+- [numeric-file-name-discards-active-log](bug-numeric-file-name-discards-active-log.md)
+- [read-error-erases-log](bug-read-error-erases-log.md)
+- [replaced-segment-hides-pending-body](bug-replaced-segment-hides-pending-body.md)
+- [saved-proof-pending-after-restart](bug-saved-proof-pending-after-restart.md)
+- [scrub-reads-page-cache](bug-scrub-reads-page-cache.md)
+- [scrub-restarts-at-first-height](bug-scrub-restarts-at-first-height.md)
+- [start-forgets-damage](bug-start-forgets-damage.md)
+- [stop-forgets-damage](bug-stop-forgets-damage.md)
+- [store-votes-with-known-damage](bug-store-votes-with-known-damage.md)
+- [transient-read-error-erases-index](bug-transient-read-error-erases-index.md)
+- [truncated-tail-is-missed](bug-truncated-tail-is-missed.md)
+- [unnoticed-damage-to-active-log](bug-unnoticed-damage-to-active-log.md)
+- [unreadable-segment-stops-scrub](bug-unreadable-segment-stops-scrub.md)
+
+## Operations and monitoring
+
+- [peer-diagnosis](peer-diagnosis.md): reporting misconfigured peers
+- [input-limits](input-limits.md)
+
+Bugs:
+
+- [blocked-log-halts-chain](bug-blocked-log-halts-chain.md)
+- [descriptor-sizing](bug-descriptor-sizing.md): too few file descriptors for the documented clients
+- [devnet-leaves-stale-manifest](bug-devnet-leaves-stale-manifest.md)
+- [hung-disk-defeats-sigterm](bug-hung-disk-defeats-sigterm.md)
+- [invalid-transport-key-accepted](bug-invalid-transport-key-accepted.md)
+- [metrics-refused-at-connection-limit](bug-metrics-refused-at-connection-limit.md)
+- [missed-scrape-repeats-alert](bug-missed-scrape-repeats-alert.md)
+- [moved-devnet-hangs](bug-moved-devnet-hangs.md)
+- [restart-loop-fires-no-alert](bug-restart-loop-fires-no-alert.md)
+- [set-address-blames-correct-validators](bug-set-address-blames-correct-validators.md)
+- [set-address-changes-file-mode](bug-set-address-changes-file-mode.md)
+- [set-address-stalls-finality](bug-set-address-stalls-finality.md)
+- [stall-alert-fires-on-healthy-chain](bug-stall-alert-fires-on-healthy-chain.md)
+- [status-all-closed-pipe](bug-status-all-closed-pipe.md): a wrong exit status
+- [thread-limit-aborts-key-commands](bug-thread-limit-aborts-key-commands.md)
+- [thread-limit-aborts-validator](bug-thread-limit-aborts-validator.md)
+- [wrong-clock-alert-never-fires](bug-wrong-clock-alert-never-fires.md)
+
+## HTTP API
+
+- [http-delivery](http-delivery.md)
+- [slow-clients](slow-clients.md)
+
+Bugs:
+
+- [block-cache-thrash](bug-block-cache-thrash.md)
+- [block-readers-refused](bug-block-readers-refused.md)
+- [development-get-from-page](bug-development-get-from-page.md): a web page could read the diagnostics
+- [http2-burst-closes-connection](bug-http2-burst-closes-connection.md)
+- [http2-busy-connection-closed](bug-http2-busy-connection-closed.md)
+- [http2-header-charge](bug-http2-header-charge.md): header memory was counted 128 times
+- [http2-ignored-data-closes-connection](bug-http2-ignored-data-closes-connection.md)
+- [http2-invalid-header-closes-connection](bug-http2-invalid-header-closes-connection.md)
+- [http2-invalid-urls](bug-http2-invalid-urls.md): they closed a proxy's connection
+- [http2-response-delayed-behind-haproxy](bug-http2-response-delayed-behind-haproxy.md)
+- [http2-slow-reader](bug-http2-slow-reader.md): it closed a proxy's connection
+- [http2-stream-only-heartbeats](bug-http2-stream-only-heartbeats.md)
+- [http2-upgrade-request-closes-connection](bug-http2-upgrade-request-closes-connection.md)
+- [light-client-refused](bug-light-client-refused.md): a client that held no memory got 429
+- [mass-resume-lag](bug-mass-resume-lag.md): subscribers that resumed together never caught up
+- [resend-search-collapse](bug-resend-search-collapse.md): resent old transactions only timed out
+- [wait-ignores-timeout-on-disk-stall](bug-wait-ignores-timeout-on-disk-stall.md)
+
+## Clients
+
+- [client](client.md): failover, caching and the outcome search
+- [client-trust](client-trust.md): the genesis and later epochs
+- [client-answers](client-answers.md): chain identity, resends and extreme parameters
+
+Bugs:
+
+- [downloads-stay-in-slow-start](bug-downloads-stay-in-slow-start.md)
+- [false-rejection-ends-submission](bug-false-rejection-ends-submission.md)
+- [frozen-endpoint-blocks-retries](bug-frozen-endpoint-blocks-retries.md)
+- [https-watch-flow-control-deadlock](bug-https-watch-flow-control-deadlock.md)
+- [outcome-fails-behind-load-balancer](bug-outcome-fails-behind-load-balancer.md)
+- [outcome-fails-behind-rate-limit](bug-outcome-fails-behind-rate-limit.md)
+- [outcome-ignores-frozen-failover](bug-outcome-ignores-frozen-failover.md)
+- [outcome-search-leaves-fast-endpoint](bug-outcome-search-leaves-fast-endpoint.md)
+- [padded-block-defeats-failover](bug-padded-block-defeats-failover.md)
+- [password-in-errors](bug-password-in-errors.md)
+- [rust-follow-falls-behind](bug-rust-follow-falls-behind.md)
+- [rust-hedge-delay-panic](bug-rust-hedge-delay-panic.md)
+- [slow-link-duplicate-downloads](bug-slow-link-duplicate-downloads.md)
+- [stream-behind-compression](bug-stream-behind-compression.md): a compressing proxy withheld events
+- [stream-failover-livelock](bug-stream-failover-livelock.md)
+- [typescript-block-body-crash](bug-typescript-block-body-crash.md)
+- [typescript-concurrent-submissions-time-out](bug-typescript-concurrent-submissions-time-out.md)
+- [typescript-dispatcher-copy](bug-typescript-dispatcher-copy.md): dependence on the application's `fetch`
+- [typescript-distant-dual-stack-endpoint](bug-typescript-distant-dual-stack-endpoint.md)
+- [typescript-dns-outage-blocks-failover](bug-typescript-dns-outage-blocks-failover.md)
+- [typescript-follow-stays-behind](bug-typescript-follow-stays-behind.md)
+- [typescript-keeps-old-address](bug-typescript-keeps-old-address.md)
+- [typescript-lookups-inside-fetch](bug-typescript-lookups-inside-fetch.md)
+- [typescript-resolves-each-name-twice](bug-typescript-resolves-each-name-twice.md)
+- [typescript-search-domain-waits](bug-typescript-search-domain-waits.md)
+- [typescript-stalled-body-hang](bug-typescript-stalled-body-hang.md)
+- [typescript-unverified-fields](bug-typescript-unverified-fields.md)
+- [watch-never-connects-with-slow-dns](bug-watch-never-connects-with-slow-dns.md)
+
+## Bridge example
+
+Bugs:
+
+- [bridge-chain-id-spelling](bug-bridge-chain-id-spelling.md)
+- [bridge-failed-sync-loses-payout](bug-bridge-failed-sync-loses-payout.md)
+- [bridge-falls-behind-other-custodian](bug-bridge-falls-behind-other-custodian.md)
+- [bridge-large-ledger-no-restart](bug-bridge-large-ledger-no-restart.md)
+- [bridge-lock-double-payout](bug-bridge-lock-double-payout.md)
+- [bridge-pays-into-replaced-file](bug-bridge-pays-into-replaced-file.md)
+- [bridge-repays-line-without-newline](bug-bridge-repays-line-without-newline.md)
+- [bridge-upgrade-double-payout](bug-bridge-upgrade-double-payout.md)
+- [bridge-upgrade-skips-transfers](bug-bridge-upgrade-skips-transfers.md)
+- [bridge-wrong-key-skips-transfers](bug-bridge-wrong-key-skips-transfers.md)
+
+## Harness and reports
+
+- [harness](harness.md)
+- [history-check](history-check.md)
+- [changes-in-the-harness](changes-in-the-harness.md): changes of the validator set
+- [packet-emulation](packet-emulation.md)
+- [coordinated-hosts](coordinated-hosts.md): runs on several machines
+- [calibration](calibration.md): choosing the share width
+- [headline-network](headline-network.md): the network of the published result
+- [baseline](baseline.md)
+- [slow-paths](slow-paths.md): the time of preparation, `genesis`, reports and the TypeScript replay
+
+Bugs:
+
+- [audit-blames-injected-damage](bug-audit-blames-injected-damage.md)
+- [audit-during-run-false-p4](bug-audit-during-run-false-p4.md)
+- [audit-findings-ignored](bug-audit-findings-ignored.md)
+- [audit-skips-disks](bug-audit-skips-disks.md)
+- [catch-up-never-observed](bug-catch-up-never-observed.md)
+- [check-accepts-wrong-positions](bug-check-accepts-wrong-positions.md)
+- [clock-correction-false-halt](bug-clock-correction-false-halt.md)
+- [clock-skew-false-p3](bug-clock-skew-false-p3.md)
+- [clock-step-breaks-promises](bug-clock-step-breaks-promises.md)
+- [clock-step-false-p5](bug-clock-step-false-p5.md)
+- [clock-step-meets-limits](bug-clock-step-meets-limits.md)
+- [corrupt-history-accepted](bug-corrupt-history-accepted.md)
+- [crash-before-fault-is-lost](bug-crash-before-fault-is-lost.md)
+- [crash-ignored-in-unfinished-history](bug-crash-ignored-in-unfinished-history.md)
+- [disk-check-admits-too-small-disk](bug-disk-check-admits-too-small-disk.md)
+- [emulated-outage-false-halt](bug-emulated-outage-false-halt.md)
+- [failed-runs-count-once](bug-failed-runs-count-once.md)
+- [fault-on-halted-target-dropped](bug-fault-on-halted-target-dropped.md)
+- [fault-without-target-meets-limits](bug-fault-without-target-meets-limits.md)
+- [history-max-delay-is-unchecked](bug-history-max-delay-is-unchecked.md)
+- [later-pause-hides-halt](bug-later-pause-hides-halt.md)
+- [limits-pass-on-absent-events](bug-limits-pass-on-absent-events.md)
+- [merge-counts-history-copies-twice](bug-merge-counts-history-copies-twice.md)
+- [merge-mixes-builds](bug-merge-mixes-builds.md)
+- [merge-passes-unverified-promise](bug-merge-passes-unverified-promise.md)
+- [old-curve-survives-report](bug-old-curve-survives-report.md)
+- [own-sigterm-is-unexpected-exit](bug-own-sigterm-is-unexpected-exit.md)
+- [paused-emulator-false-halt](bug-paused-emulator-false-halt.md)
+- [paused-host-false-halt](bug-paused-host-false-halt.md)
+- [refusal-limit-ignores-genesis](bug-refusal-limit-ignores-genesis.md)
+- [region-loss-ignores-fault-at-zero](bug-region-loss-ignores-fault-at-zero.md)
+- [region-loss-ignores-stop](bug-region-loss-ignores-stop.md)
+- [rejoin-erases-audited-loss](bug-rejoin-erases-audited-loss.md)
+- [report-accepts-mismatched-pair](bug-report-accepts-mismatched-pair.md)
+- [report-counts-one-run-twice](bug-report-counts-one-run-twice.md)
+- [report-ignores-audit-of-old-release](bug-report-ignores-audit-of-old-release.md)
+- [report-ignores-crash-before-interruption](bug-report-ignores-crash-before-interruption.md)
+- [report-omits-failed-run](bug-report-omits-failed-run.md)
+- [report-overwrites-run-page](bug-report-overwrites-run-page.md)
+- [report-skips-symlinked-run](bug-report-skips-symlinked-run.md)
+- [resumed-sweep-keeps-share-cost](bug-resumed-sweep-keeps-share-cost.md)
+- [role-partition-false-p5](bug-role-partition-false-p5.md)
+- [run-ignores-own-scrub](bug-run-ignores-own-scrub.md)
+- [saturation-ignores-affinity](bug-saturation-ignores-affinity.md)
+- [serial-judged-at-level-full](bug-serial-judged-at-level-full.md)
+- [shared-output-directory](bug-shared-output-directory.md): a run reported another run's results
+- [small-cpu-quota-never-saturated](bug-small-cpu-quota-never-saturated.md)
+- [summary-of-prefix-covers-history](bug-summary-of-prefix-covers-history.md)
+- [summary-omits-missing-catch-up](bug-summary-omits-missing-catch-up.md)
+- [sweep-deletes-finished-runs](bug-sweep-deletes-finished-runs.md)
+- [sweep-rejects-own-share-width](bug-sweep-rejects-own-share-width.md)
+- [sweep-resume-hides-violations](bug-sweep-resume-hides-violations.md)
+- [sweep-retry-hides-startup-crash](bug-sweep-retry-hides-startup-crash.md)
+- [unapplied-delays-give-yes](bug-unapplied-delays-give-yes.md): a verdict named delays that were never applied
+- [unsynchronized-host-counts-for-verdict](bug-unsynchronized-host-counts-for-verdict.md)
+
+## Tests and independent checks
+
+- [simulator-coverage](simulator-coverage.md)
+- [simulated-hosts](simulated-hosts.md)
+- [model-searches](model-searches.md): the results of 0.2.0
+- [fuzzing](fuzzing.md)
+- [test-review](test-review.md)
+- [independent-check](independent-check.md)
+- [independent-check-4](independent-check-4.md)
+- [independent-check-5](independent-check-5.md)
+
+Bugs:
+
+- [restart-test-finds-its-port-in-use](bug-restart-test-finds-its-port-in-use.md)
