@@ -22,9 +22,9 @@ The figures are from the simulator, with one seed. Most builds had several chang
 | Timeouts of entry validators grow with the age of the duplicates that they see | After a loss of capacity nearly all left their sources within 1 s, and ten lanes carried the backlog again | With the later changes, `capacity-drop` from 8911/16411 to 2151/3421 |
 | A claimed limit counts only while the lane has open batches | A source that passed nothing on was left only after 9 s | With the window, `faulty-withholding` refuses 5.5% instead of 25% |
 | The closing batch leaves three spreads early, and one small batch follows | It reached the proposer late, and then several tiny ones left | With the later changes, transactions of `rate-25000` from 646/1280 to 603/895 |
-| All lanes send at most 1.1 blocks in a slot | `max_block_bytes` capped the mean rate, but the lanes sent four blocks at once | The slow region's slowest round under a cap from 8.3 s to under 1.5 s |
+| A batch has at most half of its lane's part of a block, three blocks are open, full blocks hardly count for a timeout, and all lanes send at most 1.1 blocks in a slot | `max_block_bytes` capped the mean rate, but the lanes sent four blocks at once, and entry validators left working sources | The slow region's slowest round under a cap from 8.3 s to under 1.5 s. The test also passes without the last rule |
 | Settled batches are evicted, and no longer count against new ones | With blocks every 100 ms they filled the memory, and validators refused open batches | That chain carried 0.5 of 2 MB/s, and now over 1.5 |
-| Numbered streams, receipts, acknowledgements through combiners, evidence of equivocation, and exclusion of a lane that costs a view | Lost messages, frozen and faulty sources, and 1,000 connections at each source | `lanes.rs` tests each. The tests of faulty sources were not run without their defence |
+| Numbered streams, receipts, acknowledgements through combiners, evidence of equivocation, and exclusion of a lane that costs a view | Lost messages, frozen and faulty sources, and 1,000 connections at each source | `lanes.rs` tests each. Without the defences, the tests of reordering and of a lost message fail, equivocation halts finality, and false tips cost 18 of 40 slots |
 
 ## Results
 
@@ -73,8 +73,9 @@ saturated, at a load average of 120 or more, so only the comparison means anythi
 
 ## Tests that fail with `DATA_PATH=lanes`
 
-All tests of `admission`, `censorship`, `dissemination`, `faulty_load`, `overload`, `packets`, `shared_links` and `slow_links` ran, apart from three
-searches over many seeds. The modules up to `pacemaker`, in alphabetical order, ran with an earlier build. `parameters`, `work_budget` and 300 seeds of the random campaign pass. **The other later modules have not run.**
+No single run covered the whole target. The modules of load, `catch_up`, `epochs`, `executions`, `parameters`, `system_data`, those from `readiness` on, and 300 seeds of the
+random campaign ran with the final code or one that differs only in details. The other modules up to `pacemaker` ran with an earlier build. Not run were
+`forced_handover`, the rest of `seeds`, three searches over many seeds, and two tests of `timing`.
 
 | Test | Miss | Cause |
 |---|---|---|
