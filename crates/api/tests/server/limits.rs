@@ -1,7 +1,9 @@
 //! Clients that are slow, idle or too many are refused or disconnected, and healthy clients continue.
 
 use std::{
+    fs,
     sync::mpsc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -19,6 +21,29 @@ use crate::{
 };
 
 const STREAM_PATH: &str = "/v1/finality/stream";
+
+#[tokio::test]
+async fn waits_and_streams_on_every_thread_get_one_publication_and_leave_nothing() {
+    let (mut validator, transactions) = (Validator::start(), build_transactions(1, 8));
+    let (mut waits, mut streams) = (Vec::new(), Vec::new());
+    for _ in 0..16 {
+        waits.push(validator.spawn_request(build_submission("?wait=saved", &transactions[0])));
+        streams.push(validator.open_stream(build_get("/v1/finality/stream?from_height=1")).await);
+    }
+    validator.wait_for_submissions(16).await;
+    let thread_count = Limits::default().max_threads.min(thread::available_parallelism().unwrap().get() / 2);
+    let tasks = fs::read_dir("/proc/self/task").unwrap();
+    let names =
+        Vec::from_iter(tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("comm")).ok()));
+    assert!((1..thread_count).all(|index| names.contains(&format!("http-{index}\n"))), "{names:?}");
+    validator.save_block(None, &transactions);
+    for (wait, mut stream) in waits.into_iter().zip(streams) {
+        assert_eq!(wait.await.unwrap().status, 200);
+        stream.expect_height(1).await;
+    }
+    validator.wait_for_metric("tiercert_http_waits", 0.0).await;
+    validator.wait_for_metric("tiercert_http_streams", 0.0).await;
+}
 
 #[tokio::test]
 async fn streams_and_waits_past_their_limits_are_refused_until_a_client_disconnects() {
