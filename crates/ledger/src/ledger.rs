@@ -39,6 +39,8 @@ const CODESPACE: &str = "ledger";
 const TRANSFER_GAS: i64 = 1;
 /// The node sends this many checks at once, which lets all cores verify signatures. Commit waits for one such batch.
 const MAX_PENDING_CHECKS: usize = 512;
+/// About 5 ms of work. Smaller parts of a block would wake every core, and delay a node on the same machine.
+const MIN_TRANSFERS_PER_THREAD: usize = 100;
 /// A smaller batch stays on its connection's thread. In the thread pool it would wait for the signatures of a block.
 const MIN_CHECKS_PER_THREAD: usize = 32;
 
@@ -211,6 +213,7 @@ impl Ledger {
         let transfers: Vec<_> = request
             .txs
             .par_iter()
+            .with_min_len(MIN_TRANSFERS_PER_THREAD)
             .map(|payload| self.signatures.verify_transfer(payload, &chain_id))
             .collect();
         let tx_results = transfers

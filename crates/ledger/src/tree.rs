@@ -13,8 +13,8 @@ use tiercert_types::Hash;
 use crate::transfer::{Account, AccountKey};
 
 const PATH_BITS: usize = 256;
-/// Fewer changes take less time than passing them to another thread.
-const MIN_PARALLEL_CHANGES: usize = 64;
+/// Fewer changes take a few milliseconds, which is not worth waking another thread.
+const MIN_PARALLEL_CHANGES: usize = 400;
 
 pub(crate) type Accounts = HashMap<AccountKey, Account>;
 
@@ -114,7 +114,11 @@ impl Tree {
             path: compute_path(&key),
             leaf: Arc::new(Leaf { key, account, hash: hash_leaf(&key, &account) }),
         };
-        let mut changes: Vec<Change> = accounts.par_iter().map(create_change).collect();
+        let mut changes: Vec<Change> = Vec::from_iter(accounts)
+            .into_par_iter()
+            .with_min_len(MIN_PARALLEL_CHANGES)
+            .map(create_change)
+            .collect();
         changes.par_sort_unstable_by_key(|change| change.path);
         self.apply_changes(&changes, 0)
     }
