@@ -37,6 +37,10 @@ Through real nodes, a proxy sent SIGKILL to the application or the node at the r
 tower-abci 0.19.1's `kvstore_38` and an independent Python store that checks the order of calls. Neither diverged or reported a violation. Twelve
 scenarios of `scenarios/faults` ran with 13 validators, 3 followers and 200 transfers a second. In each, all running ledgers had the same hash at the end.
 
+With ten ledgers and their validators on one saturated machine, the median full certificate took 339 to 351 ms, against 228 to 230 without an application.
+Each ledger spread a block of 500 transfers over 32 threads. With `RAYON_NUM_THREADS=2` it took 242, and at a low priority 245. With at least 100 signatures
+or 400 accounts for each task it took 182 to 271, against 192 to 219. The p99 is still 11 to 45 ms higher, and no idle machine has measured it.
+
 ## Failures of other projects
 
 | Failure | Test |
