@@ -149,3 +149,17 @@ fn devnet_runs_followers() {
     devnet.assert_exit(0, "");
     workspace.spawn("devnet --followers 3").assert_exit(2, "2 followers, not 3");
 }
+
+#[test]
+fn follower_of_a_drained_validator_forwards_past_stopped_upstreams() {
+    let (cluster, closed_ports) = (TestCluster::start(4), PortRange::reserve(2, None).unwrap());
+    let [first, second] = [0, 1].map(|index| format!("http://127.0.0.1:{}", closed_ports.get_port(index)));
+    let follower = start_follower(
+        &cluster,
+        "follower",
+        &[cluster.get_api_url(0), first, second, cluster.get_api_url(1)],
+    );
+    let config = cluster.processes.get_layout().validators[&0].config.display();
+    cluster.workspace.run(&format!("drain --config {config}"));
+    finalize_transaction(cluster.get_genesis(), &follower.api_url, "payment", Level::Full);
+}

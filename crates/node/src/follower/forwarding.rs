@@ -1,5 +1,7 @@
 //! Forwards the submissions of a follower's clients.
 
+use std::time::{Duration, Instant};
+
 use tiercert_api::{Admissions, Submission};
 use tiercert_client::Failure;
 use tiercert_types::{ClientId, Refusal};
@@ -8,8 +10,8 @@ use crate::upstreams::Upstreams;
 
 /// The most requests in progress. Each holds one connection to an upstream.
 pub const MAX_FORWARD_COUNT: usize = 1024;
-/// These attempts end within the default timeout of a submission.
-const MAX_ATTEMPT_COUNT: usize = 3;
+/// No attempt starts later, so that all end within the default timeout of a submission. It allows three that time out.
+const RETRY_PERIOD: Duration = Duration::from_secs(7);
 
 /// The transactions of one request.
 pub struct Forward {
@@ -24,7 +26,8 @@ impl Forward {
         let Self { submissions, client } = self;
         let (upstream_count, mut admissions) =
             (upstreams.get_count(), vec![Err(Refusal::NoUpstream); submissions.len()]);
-        for offset in 0..upstream_count.min(MAX_ATTEMPT_COUNT) {
+        let start_time = Instant::now();
+        for offset in (0..upstream_count).take_while(|_| start_time.elapsed() < RETRY_PERIOD) {
             let open = admissions
                 .iter_mut()
                 .zip(&submissions)
