@@ -102,7 +102,7 @@ pub enum ResultsError {
     Uncertified,
     /// The node has not executed the block, has lost the results, or has other results than the certified ones.
     #[error(
-        "this node does not have the certified results. If it has lost them, delete the application's state: the replay restores them"
+        "this node does not have the certified results: ask another. A node that has never pruned restores lost ones by a replay, once its application's state is deleted"
     )]
     Missing,
     #[error(transparent)]

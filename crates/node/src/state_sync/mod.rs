@@ -6,13 +6,13 @@
 mod blocks;
 mod snapshots;
 
-use std::{path::Path, sync::Arc};
+use std::{cmp::Reverse, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use tiercert_client::{Client, Options};
 use tiercert_config::{NodeConfig, NodeSetup, check_directory_owner, load_node};
 use tiercert_storage::Reader;
-use tiercert_types::{Epoch, Finality, Genesis, Header, Height, Level, TransactionIndex};
+use tiercert_types::{Epoch, Genesis, Header, Height, Level, TransactionIndex};
 use tokio::runtime::Builder;
 
 use self::{blocks::BlockCopier, snapshots::restore_application};
@@ -46,30 +46,30 @@ pub fn sync_state(config_path: &Path, urls: &[String]) -> Result<SyncSummary> {
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let client = Client::new(genesis.clone(), urls, Options::default())?;
     let store = open_store(&config, &genesis, keys.map(|keys| keys.vote_key))?;
-    runtime.block_on(run_sync(&config, genesis, store, &client))
+    runtime.block_on(run_sync(&config, genesis, store, &client, urls))
 }
 
-/// Returns the highest saved block that an endpoint proves. A halted chain has one too.
-async fn find_saved_tip(client: &Client) -> Result<Finality> {
+/// Returns the highest saved block that an endpoint proves, and a client that tries the highest endpoints first. The
+/// others would make each request wait. A halted chain has such a block too.
+async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Client)> {
     let endpoints = client.get_endpoints();
-    let statuses = futures::future::join_all(
-        (0..endpoints.get_count()).map(|index| endpoints.get_endpoint_status(index)),
-    )
-    .await;
-    let mut heights = Vec::from_iter(statuses.iter().flatten().map(|status| Height(status.saved_height)));
-    heights.sort_unstable();
-    let mut result = Err(anyhow::anyhow!("no endpoint has a saved block"));
-    if heights.is_empty() {
+    let statuses =
+        futures::future::join_all((0..urls.len()).map(|index| endpoints.get_endpoint_status(index))).await;
+    if statuses.iter().all(Result::is_err) {
         endpoints.get_status().await?;
     }
-    for height in heights.into_iter().rev().filter(|&height| height > Height::ZERO) {
-        result =
-            client.get_finality(height.0, Level::Saved).await.map(|served| served.value).map_err(Into::into);
-        if result.is_ok() {
-            break;
+    let heights = statuses.iter().map(|status| status.as_ref().map_or(0, |status| status.saved_height));
+    let mut sources = Vec::from_iter(heights.zip(urls));
+    sources.sort_by_key(|&(height, _)| Reverse(height));
+    let client = client.with_endpoints(sources.iter().map(|(_, url)| url))?;
+    let mut error = anyhow::anyhow!("no endpoint has a saved block");
+    for (height, _) in sources.into_iter().filter(|&(height, _)| height > 0) {
+        match client.get_finality(height, Level::Saved).await {
+            Ok(served) => return Ok((served.value.header, client)),
+            Err(cause) => error = cause.into(),
         }
     }
-    result
+    Err(error)
 }
 
 async fn run_sync(
@@ -77,6 +77,7 @@ async fn run_sync(
     genesis: Arc<Genesis>,
     store: Store,
     client: &Client,
+    urls: &[String],
 ) -> Result<SyncSummary> {
     let Store { writer, reader, .. } = store;
     let execution = match config.application.as_ref().filter(|_| !reader.is_archive()) {
@@ -84,7 +85,7 @@ async fn run_sync(
         None => None,
     };
     // The tip is read after the slow restoration, since the endpoints prune meanwhile.
-    let tip = find_saved_tip(client).await?.header;
+    let (tip, client) = &find_saved_tip(client, urls).await?;
     let tip_height = tip.get_height();
     let copier = BlockCopier::prepare(&genesis, client.get_endpoints(), writer, &reader, tip_height).await?;
     let (info, epoch_first_height) = copier.get_tip_epoch();
@@ -118,7 +119,7 @@ async fn run_sync(
             }
         };
     }
-    first_height = find_index_start(&genesis, client, first_height, &tip).await?;
+    first_height = find_index_start(&genesis, client, first_height, tip).await?;
     check_archived(config, &genesis, &reader, first_height).await?;
     copier.copy_blocks(first_height).await?;
     if reader.get_earliest_height() > Height(1) {
