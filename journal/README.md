@@ -1,7 +1,7 @@
 # Journal
 
 Each file records a decision or a bug: the problem, the options and what failed. An entry describes the code at the time of writing.
-The [manual](../README.md#documentation) describes the present, and [known issues](../README.md#known-issues) lists the bugs that are open.
+The [manual](../README.md#documentation) describes the present, and [known issues](../docs/known-issues.md) lists the bugs that are open.
 
 Each topic lists its decisions, the key ones first, and then its bugs, whose file names begin with `bug-`.
 
@@ -72,6 +72,7 @@ Bugs:
 - [forced-handover](forced-handover.md): resuming a halted chain
 - [peer-set](peer-set.md): changing peers and the protocol version at run time
 - [leavers](leavers.md)
+- [first-doubling-on-machines](first-doubling-on-machines.md): the questions for that run
 - [handover-review](handover-review.md)
 - [ceremony-review](ceremony-review.md)
 
@@ -291,6 +292,7 @@ Bugs:
 ## HTTP API
 
 - [http-delivery](http-delivery.md)
+- [intake](intake.md): batches, lookups and the highest rate
 - [slow-clients](slow-clients.md)
 
 Bugs:
