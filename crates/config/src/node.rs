@@ -27,7 +27,7 @@ const MAX_DELAY_MS: f64 = 600_000.0;
 /// The comment above each line of the file that starts with the given text.
 const COMMENTS: &[(&str, &str)] = &[
     ("index =", "This validator's index in the genesis. Relative paths are relative to this file."),
-    ("genesis =", "The chain's genesis. Only its addresses and parameters may change after `tiercert init`."),
+    ("genesis =", "The chain's genesis. Only its addresses and parameters may be edited, in epoch 0."),
     ("chain_id =", "The digest of the genesis whose proofs of possession `tiercert init` verified."),
     ("upstreams =", "The API URLs of the nodes to follow, the nearest first. None of them is trusted."),
     ("vote_key =", "The secrets. Back them up with this file, and never run two validators with them."),
