@@ -72,7 +72,7 @@ Bugs:
 - [forced-handover](forced-handover.md): resuming a halted chain
 - [peer-set](peer-set.md): changing peers and the protocol version at run time
 - [leavers](leavers.md)
-- [first-doubling-on-machines](first-doubling-on-machines.md): the questions for that run
+- [first-doubling-on-machines](first-doubling-on-machines.md): 500 to 1,000 validators, and both data paths at the peak load
 - [handover-review](handover-review.md)
 - [ceremony-review](ceremony-review.md)
 
