@@ -134,7 +134,7 @@ fn floor_follows_shortest_paths_and_quorum_sizes() {
 #[test]
 fn every_shipped_scenario_is_valid_at_any_size() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let entries = ["", "failures", "faults", "links", "ordinary", "scale"]
+    let entries = ["", "failures", "faults", "five-regions", "links", "ordinary", "scale"]
         .into_iter()
         .flat_map(|name| root.join(name).read_dir().unwrap());
     let paths: Vec<_> =
