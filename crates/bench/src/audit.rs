@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use tiercert_storage::{Error, Owner, Reader};
 use tiercert_types::{Hash, Height, IdHasher};
@@ -65,6 +66,7 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
         tiercert_storage::open(path, header.genesis.chain_id, membership.get_owner(validator))
             .map(|(_, reader, _)| reader)
     };
+    let earliest_heights = Mutex::new(BTreeMap::new());
     let audit_disk = |validator: u32, reads_all: bool| {
         let (reader, injected_heights) =
             (open_disk(validator)?, read_injected_damage(&header.data_directories[&validator]));
@@ -74,18 +76,34 @@ pub(crate) fn audit_disks(header: &Header, recorder: &Recorder, reads_all: bool)
         if intact_height < height {
             recorder.record(Event::InjectedDamage { validator, intact_height });
         }
+        let earliest_height = reader.get_earliest_height().0;
+        if earliest_height > 1 {
+            recorder.record(Event::PrunedDisk { validator, earliest_height });
+        }
+        earliest_heights.lock().insert(validator, earliest_height);
         Ok((intact_height, validator))
     };
     let tips = header.data_directories.par_iter().map(|(validator, _)| audit_disk(*validator, reads_all));
     let tips: Vec<_> = tips.collect::<Result<_, Error>>().context("cannot audit a disk")?;
     let scrub_disk = |validator| Ok(audit_disk(validator, true)?.0);
-    let longest = if reads_all { tips.into_iter().max() } else { find_longest_prefix(tips, scrub_disk)? };
-    let Some((tip_height, validator)) = longest else { return Ok(0) };
+    let find_longest = |tips: Vec<_>| match reads_all {
+        true => Ok(tips.into_iter().max()),
+        false => find_longest_prefix(tips, scrub_disk),
+    };
+    let Some((tip_height, validator)) = find_longest(tips.clone())? else { return Ok(0) };
+    let reader = open_disk(validator)?;
+    let earliest_height = reader.get_earliest_height().0;
+    let unpruned_tips =
+        tips.into_iter().filter(|(_, node)| earliest_height > 1 && earliest_heights.lock()[node] == 1);
+    let (archived_height, archive) = find_longest(unpruned_tips.collect())?.unzip();
+    let archive = archive.map(open_disk).transpose()?;
+    let archived_heights = 1..earliest_height.min(archived_height.unwrap_or(0) + 1);
+    let archived =
+        archive.iter().flat_map(|archive| archived_heights.clone().map(move |height| (archive, height)));
 
     // By the second of their expiry, the heights of the ids.
-    let (reader, mut seen) = (open_disk(validator)?, BTreeMap::<u64, HashMap<Hash, u64, IdHasher>>::new());
-    let mut repeat_count = 0;
-    for height in 1..=tip_height {
+    let (mut seen, mut repeat_count) = (BTreeMap::<u64, HashMap<Hash, u64, IdHasher>>::new(), 0);
+    for (reader, height) in archived.chain((earliest_height..=tip_height).map(|height| (&reader, height))) {
         let block = reader.read_final(Height(height))?.context("a block below the tip is missing")?.block;
         recorder.record(Event::StoredBlock(height, block.hash));
         let tokens =
@@ -172,6 +190,9 @@ fn find_intact_tip(
     let height = ranges
         .find(|range| range.iter().any(is_counted))
         .map_or(reader.get_tip_height(), |range| range[0] - 1);
+    if height < reader.get_earliest_height() {
+        return Ok(Default::default());
+    }
     Ok((height.0, reader.read_finality(height)?.map(|finality| finality.block_hash).unwrap_or_default()))
 }
 

@@ -156,7 +156,7 @@ pub enum Event {
         validator: u32,
         intact_height: Height,
     },
-    /// A stopped validator's disk holds every block up to `height`, which has `block_hash`.
+    /// A stopped validator's disk holds every block that it has not pruned up to `height`, which has `block_hash`.
     Disk {
         validator: u32,
         height: Height,
@@ -169,7 +169,19 @@ pub enum Event {
         height: Height,
         block_hash: Hash,
     },
-    /// A block on this host's longest disk.
+    /// The preceding `Disk` of `validator` has pruned the blocks below `earliest_height`.
+    PrunedDisk {
+        validator: u32,
+        earliest_height: Height,
+    },
+    /// What the data directory and the process of `node` occupy.
+    Footprint {
+        node: u32,
+        time_us: i64,
+        disk_bytes: u64,
+        rss_bytes: u64,
+    },
+    /// A block on this host's longest disk, or on another one if that has pruned it.
     StoredBlock(Height, Hash),
     /// One disk holds this transaction at both heights.
     RepeatedTransaction(Hash, [Height; 2]),

@@ -1,6 +1,6 @@
 //! The summary of a run as text.
 
-use tiercert_report::results::{Percentiles, Summary};
+use tiercert_report::results::{Footprint, Percentiles, Summary};
 use tiercert_types::Level;
 
 const LAST_ROUND_COUNT: usize = 10;
@@ -48,6 +48,8 @@ pub fn format_summary(summary: &Summary) -> String {
     lines.extend(list_load_lines(summary));
     lines.extend(list_network_lines(summary));
     lines.extend(list_resource_lines(summary));
+    lines.extend(format_footprints("a validator", &summary.resources.validator_footprints));
+    lines.extend(format_footprints("an archive", &summary.resources.archive_footprints));
     lines.extend(summary.hosts.iter().filter(|host| !host.is_synchronized()).map(|host| {
         format!(
             "host {} is UNSYNCHRONIZED: it never had the time of host 0, so the latencies do not count for a \
@@ -240,6 +242,14 @@ fn list_resource_lines(summary: &Summary) -> [String; 4] {
             steal_fraction.map_or(String::new(), |fraction| format!(", steal time {:.1}%", fraction * 100.0))
         ),
     ]
+}
+
+fn format_footprints(name: &str, footprints: &[Footprint]) -> Option<String> {
+    let format_series = |get_mb: fn(&Footprint) -> f64| {
+        Vec::from_iter(footprints.iter().map(|own| format!("{:.0}", get_mb(own)))).join(" ")
+    };
+    let (disk, rss) = (format_series(|own| own.disk_mb), format_series(|own| own.rss_mb));
+    (!footprints.is_empty()).then(|| format!("{name} over time: disk {disk} MB, RSS {rss} MB"))
 }
 
 fn list_epoch_lines(summary: &Summary) -> Vec<String> {

@@ -105,8 +105,13 @@ impl Plan {
         0..self.rosters.regions.len() as u32
     }
 
+    /// Iterates over the nodes without keys, of which the archives are the last.
     pub fn iter_followers(&self) -> Range<u32> {
-        self.iter_validators().end..self.iter_validators().end + self.scenario.followers as u32
+        self.iter_validators().end..self.iter_validators().end + self.scenario.count_keyless_nodes() as u32
+    }
+
+    pub fn iter_archives(&self) -> Range<u32> {
+        self.iter_followers().end - self.scenario.archives as u32..self.iter_followers().end
     }
 
     /// Returns the planned members of `epoch` in `region`.
@@ -123,7 +128,8 @@ impl Plan {
     /// Returns the node that serves the subscribers and senders of `validator`: a follower of its region, if there is one.
     pub fn get_serving_node(&self, validator: u32) -> u32 {
         let region = self.get_placement(validator).region;
-        let mut followers = self.iter_followers().skip(region).step_by(self.regions.len());
+        let followers = self.iter_followers().start..self.iter_archives().start;
+        let mut followers = followers.skip(region).step_by(self.regions.len());
         followers.nth(validator as usize % followers.len().max(1)).unwrap_or(validator)
     }
 
@@ -187,7 +193,7 @@ impl Plan {
 
     /// Each follower runs beside the clients of its first upstream, which `ClusterSpec::add_followers` selects.
     fn place_followers(&mut self) {
-        for offset in 0..self.scenario.followers {
+        for offset in 0..self.scenario.count_keyless_nodes() {
             let members = self.list_members(0, offset % self.regions.len());
             let upstream = self.get_placement(members[offset / self.regions.len() % members.len()]);
             self.placements.push(Placement { host: upstream.client_host, ..upstream });
@@ -253,7 +259,9 @@ impl Plan {
             }
             let region = target.region.as_ref().and_then(|name| self.scenario.find_region(name));
             let mut candidates: Vec<u32> = match target.role {
-                None => self.rosters.list_candidates(target, self.scenario.followers),
+                None => {
+                    self.rosters.list_candidates(target, [self.scenario.followers, self.scenario.archives])
+                }
                 Some(Role::Observer) => {
                     self.observers.iter().map(|observer| observer.validators[0]).collect()
                 }

@@ -21,8 +21,8 @@ use rayon::prelude::*;
 use tiercert_config::{
     APPLICATION_GENESIS_FILE, ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig,
     GENESIS_FILE, Keys, NodeConfig, RosterEntry, create_genesis, install_follower, install_joiner,
-    install_roster_entry, install_validator, read_genesis, read_json, replace_json, replace_public_file,
-    write_with_one_sync,
+    install_roster_entry, install_validator, mark_archive, read_genesis, read_json, replace_json,
+    replace_public_file, write_with_one_sync,
 };
 use tiercert_types::{Genesis, GenesisValidator, Hash, Limits};
 
@@ -99,6 +99,9 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
     let limits = Limits { max_threads, ..spec.api_limits.clone() };
     let build_application =
         |index| spec.application.as_ref().map(|application| application.build_config(index));
+    let first_archive = spec.followers.len().saturating_sub(spec.archive_count);
+    let archives =
+        Vec::from_iter(spec.followers[first_archive..].iter().map(|archive| archive.api_url.clone()));
     let install_local = |(&index, local): (&u32, &LocalNode)| {
         let validator = &spec.validators[index as usize];
         let config = NodeConfig {
@@ -116,6 +119,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
                 faults: validator.faults.clone(),
             },
             application: build_application(index),
+            archives: archives.clone(),
             ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
         let (keys, directory) = (&keys[index as usize], local.config.with_file_name(""));
@@ -141,14 +145,19 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         write_with_one_sync(&path, install_all)?;
     }
     for (&index, local) in &layout.followers {
-        let follower = &spec.followers[index as usize - spec.validators.len()];
+        let offset = index as usize - spec.validators.len();
+        let (follower, is_archive) = (&spec.followers[offset], offset >= first_archive);
         let config = NodeConfig {
             genesis: Path::new("../..").join(GENESIS_FILE),
             api: ApiConfig { address: follower.api_address, limits: limits.clone(), ..ApiConfig::default() },
             application: build_application(index),
+            archives: if is_archive { Vec::new() } else { archives.clone() },
             ..NodeConfig::for_follower(layout.genesis.chain_id, follower.upstreams.clone())
         };
         install_follower(&local.config.with_file_name(""), &config)?;
+        if is_archive {
+            mark_archive(&local.config)?;
+        }
     }
     Ok(layout)
 }

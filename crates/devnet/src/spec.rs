@@ -41,12 +41,18 @@ pub struct ClusterSpec {
     pub application: Option<ApplicationSpec>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retain_blocks: Option<u64>,
+    /// This many followers, the last ones, are archives. Every other node lists them.
+    #[serde(default)]
+    pub archive_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FollowerSpec {
     pub region: String,
     pub api_address: SocketAddr,
+    /// The URL at which the other nodes reach its API.
+    #[serde(default)]
+    pub api_url: String,
     pub upstreams: Vec<String>,
 }
 
@@ -138,6 +144,7 @@ impl ClusterSpec {
             followers: Vec::new(),
             application: None,
             retain_blocks: None,
+            archive_count: 0,
         }
     }
 
@@ -163,23 +170,25 @@ impl ClusterSpec {
 
     /// As [`Self::add_followers`] for a local cluster, with one on each loopback port of `ports`.
     pub fn add_local_followers(&mut self, ports: impl IntoIterator<Item = u16>) {
-        let api_addresses = ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into());
-        self.add_followers(api_addresses, &self.list_local_api_urls());
+        let api_addresses = Vec::from_iter(ports.into_iter().map(|port| (Ipv4Addr::LOCALHOST, port).into()));
+        let mut api_urls = self.list_local_api_urls();
+        api_urls.extend(api_addresses.iter().copied().map(format_api_url));
+        self.add_followers(api_addresses, &api_urls);
     }
 
     /// Adds a follower that binds each of `api_addresses`. They take the regions, and the validators of each, in turn.
-    /// `api_urls` are those of the validators.
+    /// `api_urls` are those of the validators, and then of these followers.
     pub fn add_followers(
         &mut self,
         api_addresses: impl IntoIterator<Item = SocketAddr>,
         api_urls: &[String],
     ) {
         let regions = self.list_regions();
-        for api_address in api_addresses {
+        for (api_address, api_url) in api_addresses.into_iter().zip(&api_urls[self.validators.len()..]) {
             let (turn, region) =
                 (self.followers.len() / regions.len(), regions[self.followers.len() % regions.len()].clone());
             let upstreams = self.select_upstreams(&region, turn, api_urls);
-            self.followers.push(FollowerSpec { region, api_address, upstreams });
+            self.followers.push(FollowerSpec { region, api_address, api_url: api_url.clone(), upstreams });
         }
     }
 

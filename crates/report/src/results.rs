@@ -405,6 +405,19 @@ pub struct Resources {
     /// include the time spent outside the role.
     pub per_combiner: Usage,
     pub per_aggregator: Usage,
+    /// The peaks in each sixth of the window, over the validators that observers follow. Empty for a short run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub validator_footprints: Vec<Footprint>,
+    /// The same over the archives.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archive_footprints: Vec<Footprint>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// The space that the data directory occupies.
+    pub disk_mb: f64,
+    pub rss_mb: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

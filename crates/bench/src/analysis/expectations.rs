@@ -1,6 +1,6 @@
 //! Compares a summary with the limits in the scenario's `[expect]` table.
 
-use tiercert_report::results::{Expectation, Percentiles, Summary, Transactions};
+use tiercert_report::results::{Expectation, Footprint, Percentiles, Summary, Transactions};
 
 use super::{faults::compute_catch_up_rate, ranking::find_slowest, transactions::TransactionAnalysis};
 use crate::{history::OVERLOAD_REASON, recording::Recording, scenario::Settled};
@@ -56,6 +56,9 @@ pub(super) fn evaluate_expectations(
     let subscriber_rounds = summary.subscribers.rounds;
     let activations =
         (1..=recording.plan.scenario.changes.len()).map(|epoch| summary.epochs.get(epoch)?.activation_s);
+    let footprints = &summary.resources.validator_footprints;
+    let compute_growth =
+        |get_mb: fn(&Footprint) -> f64| Some(get_mb(footprints.last()?) / get_mb(footprints.get(1)?));
     let measurements = [
         ("max_round_ms", expect.max_round_ms, summary.latency_ms.full.max),
         ("max_full_p99_ms", expect.max_full_p99_ms, summary.latency_ms.full.p99),
@@ -98,6 +101,8 @@ pub(super) fn evaluate_expectations(
             expect.max_validator_rss_mb,
             has_statistics.then_some(summary.resources.max_validator_rss_mb),
         ),
+        ("max_disk_growth_ratio", expect.max_disk_growth_ratio, compute_growth(|own| own.disk_mb)),
+        ("max_rss_growth_ratio", expect.max_rss_growth_ratio, compute_growth(|own| own.rss_mb)),
         ("max_p99_ratio", expect.max_p99_ratio, p99_ratio),
         (
             "max_time_to_normal_s",

@@ -1,17 +1,18 @@
 //! What the validators and their hosts used in the measured window.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
-use tiercert_report::results::{Combine, HostSummary, Resources, Spread, Usage};
+use tiercert_report::results::{Combine, Footprint, HostSummary, Resources, Spread, Usage};
 use tiercert_types::development::RoleAssignment;
 
 use crate::{
     history::{Event, HostUsage, ValidatorUsage},
     recording::Recording,
-    time::convert_to_ms,
+    time::{convert_to_ms, convert_to_us},
 };
 
 const SATURATED_UTILIZATION: f64 = 0.85;
+const FOOTPRINT_PERIOD_COUNT: usize = 6;
 
 fn divide_or_zero(dividend: f64, divisor: f64) -> f64 {
     if divisor > 0.0 { dividend / divisor } else { 0.0 }
@@ -140,6 +141,8 @@ impl<'a> ClusterUsage<'a> {
             per_validator,
             per_combiner: self.summarize_role(|roles| &roles.combiners),
             per_aggregator: self.summarize_role(|roles| &roles.aggregators),
+            validator_footprints: summarize_footprints(self.recording, self.recording.plan.iter_validators()),
+            archive_footprints: summarize_footprints(self.recording, self.recording.plan.iter_archives()),
         }
     }
 
@@ -169,6 +172,22 @@ impl<'a> ClusterUsage<'a> {
             }),
         }
     }
+}
+
+/// Returns the peaks of `nodes` in each period of the window, or nothing if a period has no reading.
+fn summarize_footprints(recording: &Recording, nodes: Range<u32>) -> Vec<Footprint> {
+    let period_us = convert_to_us(recording.plan.scenario.duration_s) / FOOTPRINT_PERIOD_COUNT as i64;
+    let mut peaks = [None::<Footprint>; FOOTPRINT_PERIOD_COUNT];
+    for (_, event) in recording.iter_events() {
+        if let Event::Footprint { node, time_us: time_us @ 0.., disk_bytes, rss_bytes } = *event
+            && nodes.contains(&node)
+            && let Some(peak) = peaks.get_mut((time_us / period_us) as usize)
+        {
+            let Footprint { disk_mb, rss_mb } = peak.get_or_insert_default();
+            (*disk_mb, *rss_mb) = (disk_mb.max(disk_bytes as f64 / 1e6), rss_mb.max(rss_bytes as f64 / 1e6));
+        }
+    }
+    peaks.into_iter().collect::<Option<_>>().unwrap_or_default()
 }
 
 pub(super) fn summarize_hosts(recording: &Recording) -> Vec<HostSummary> {

@@ -217,3 +217,27 @@ pub(super) fn check_followers(recording: &Recording, violations: &mut Violations
         }
     }
 }
+
+/// A node has pruned only blocks that are beyond the retention, and that two archives hold, or the only one.
+pub(super) fn check_pruning(recording: &Recording, violations: &mut Violations) {
+    let (plan, tips) = (&recording.plan, find_final_heights(recording));
+    let get_tip = |node| tips.get(&node).copied().unwrap_or(Height::MAX);
+    let mut archived_heights = Vec::from_iter(plan.iter_archives().map(get_tip));
+    archived_heights.sort_unstable();
+    let archived_height = archived_heights.into_iter().rev().take(2).min().unwrap_or(0);
+    let highest_tip = tips.values().copied().max().unwrap_or(0);
+    let expired_height = plan.scenario.retain_blocks.map_or(0, |count| highest_tip.saturating_sub(count));
+    for (_, event) in recording.iter_events() {
+        let Event::PrunedDisk { validator, earliest_height } = *event else { continue };
+        let pruned_height = earliest_height.saturating_sub(1);
+        let cause = match pruned_height {
+            _ if plan.iter_archives().contains(&validator) => "it is an archive".into(),
+            height if height > archived_height => format!("the archives end at height {archived_height}"),
+            height if height > expired_height => {
+                format!("the retention begins after height {expired_height}")
+            }
+            _ => continue,
+        };
+        violations.add("P4", format!("node {validator} has pruned height {pruned_height}, but {cause}"));
+    }
+}

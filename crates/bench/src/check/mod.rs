@@ -34,6 +34,7 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         (disks::check_holders, recording),
         (disks::check_store_votes, timed),
         (disks::check_followers, recording),
+        (disks::check_pruning, recording),
         (refusals::check_outages, timed),
         (refusals::check_cut_off_validators, timed),
         (refusals::check_unplanned_outages, timed),

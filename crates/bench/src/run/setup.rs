@@ -27,6 +27,9 @@ const TRANSACTION_OVERHEAD_BYTES: f64 = 12.0;
 /// A validator's log reserves space for up to 128 writes ahead, and the largest writes hold about two blocks.
 const RESERVED_BLOCK_COUNT: f64 = 256.0;
 const MAX_RESERVED_BYTES: f64 = (16 << 20) as f64;
+/// A node that prunes keeps the blocks of this time, and four segments beyond them.
+const MIN_RETENTION_MS: f64 = 200_000.0;
+const PRUNING_LAG_BYTES: f64 = (256 << 20) as f64;
 /// Descriptors for everything but the connections to validators.
 const SPARE_DESCRIPTORS: usize = 512;
 /// Exists in the cluster's directory once its files are complete and durable.
@@ -45,7 +48,7 @@ pub(super) struct Endpoints {
 impl Endpoints {
     pub fn reserve_local(plan: &Plan, base_port: Option<u16>) -> anyhow::Result<Self> {
         let validator_count = plan.iter_validators().len();
-        let follower_offsets = 2 * validator_count..2 * validator_count + plan.scenario.followers;
+        let follower_offsets = 2 * validator_count..2 * validator_count + plan.iter_followers().len();
         let application_port_count = count_application_ports(plan);
         let ports = PortRange::reserve(follower_offsets.end + application_port_count, base_port)?;
         let application_port = (application_port_count > 0).then(|| ports.get_port(follower_offsets.end));
@@ -145,6 +148,16 @@ fn estimate_ceremony_bytes(plan: &Plan, share_width: usize) -> f64 {
     (2 * evaluation_counts.sum::<usize>() * EVALUATION_BYTES) as f64
 }
 
+/// Returns what the log of a node that is no archive may grow to. An application or a fault can hold its pruning back.
+fn estimate_retained_bytes(plan: &Plan, block_bytes: f64) -> f64 {
+    let scenario = &plan.scenario;
+    let is_unhindered = scenario.application.is_none() && scenario.faults.is_empty();
+    scenario.retain_blocks.filter(|_| is_unhindered).map_or(f64::INFINITY, |count| {
+        let block_count = (count as f64).max(MIN_RETENTION_MS / scenario.block_interval_ms as f64);
+        block_count * block_bytes * 1.125 + PRUNING_LAG_BYTES
+    })
+}
+
 /// The validators' files. Dropping it deletes them, unless they are to be kept.
 pub(super) struct ClusterDirectory {
     path: PathBuf,
@@ -171,7 +184,7 @@ impl ClusterDirectory {
         Ok(tiercert_config::read_json(&self.path.join(SECRET_FILE))?)
     }
 
-    /// Refuses a run that this machine cannot hold. Each validator stores every block.
+    /// Refuses a run that this machine cannot hold. Each node that does not prune stores every block.
     pub fn check_capacity(&self, plan: &Plan, host: usize, share_width: usize) -> anyhow::Result<()> {
         let (scenario, load) = (&plan.scenario, &plan.scenario.load);
         let (run_s, validator_count) = (scenario.get_run_s(), plan.iter_validators().len());
@@ -194,9 +207,16 @@ impl ClusterDirectory {
         let backups = rollbacks.flat_map(|fault| &fault.targets);
         let backup_count = backups.filter(|&&target| plan.get_placement(target).host == host).count();
         let local_count = plan.list_host_nodes(host).len();
+        let archive_count =
+            plan.iter_archives().filter(|&node| plan.get_placement(node).host == host).count();
+        let retained_bytes = chain_bytes.min(estimate_retained_bytes(plan, peak_block_bytes));
         let disk_bytes = match self.is_prepared() {
             true => 0.0,
-            false => (chain_bytes + reserved_bytes) * local_count as f64 + chain_bytes * backup_count as f64,
+            false => {
+                reserved_bytes * local_count as f64
+                    + chain_bytes * archive_count as f64
+                    + retained_bytes * (local_count - archive_count + backup_count) as f64
+            }
         };
         check_resources(&self.path, validator_count, local_count, disk_bytes as u64).context(
             "cannot run the scenario (disk space grows with duration_s and load; --data-dir moves it)",

@@ -1,6 +1,6 @@
-//! Readings from `/proc`.
+//! Readings from `/proc` and the file system.
 
-use std::{fs, ops::Range, time::Instant};
+use std::{fs, ops::Range, os::unix::fs::MetadataExt, path::Path, time::Instant};
 
 use rustix::thread::CpuSet;
 use tiercert_report::results::Hardware;
@@ -28,6 +28,19 @@ fn read_size_bytes(path: &str, name: &str) -> Option<u64> {
 
 fn parse_numbers(text: &str) -> Vec<u64> {
     text.split_whitespace().map(|field| field.parse().unwrap_or(0)).collect()
+}
+
+pub(super) fn read_rss_bytes(pid: u32) -> Option<u64> {
+    read_size_bytes(&format!("/proc/{pid}/status"), "VmRSS")
+}
+
+/// Returns the space that is allocated to the files below `directory`. One that is deleted meanwhile counts as empty.
+pub(super) fn measure_disk_bytes(directory: &Path) -> u64 {
+    let measure_entry = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { measure_disk_bytes(&entry.path()) } else { metadata.blocks() * 512 })
+    };
+    fs::read_dir(directory).into_iter().flatten().flatten().filter_map(measure_entry).sum()
 }
 
 pub(super) fn read_process(pid: u32) -> Option<ProcessReading> {

@@ -20,7 +20,7 @@ use super::{
     kill_audit::KillAudit,
     monitor::Monitor,
     prober::{ProbeMode, Prober},
-    system::HostReading,
+    system::{HostReading, measure_disk_bytes, read_rss_bytes},
     validators::Validators,
 };
 use crate::{
@@ -168,7 +168,10 @@ impl<'a> Timeline<'a> {
                         self.context.recorder.record(Event::ValidatorUsage(Box::new(total)));
                     }
                 }
-                Step::CollectTraces => self.collect_traces(false),
+                Step::CollectTraces => {
+                    self.collect_traces(false);
+                    self.record_footprints();
+                }
             }
         }
         Ok(())
@@ -236,6 +239,17 @@ impl<'a> Timeline<'a> {
                         self.context.recorder.record(Event::Trace(Box::new(trace)));
                     }
                 }
+            }
+        }
+    }
+
+    fn record_footprints(&self) {
+        for node in self.traced_heights.keys().copied().chain(self.context.plan.iter_archives()) {
+            if let Some(local) = self.validators.get_local(node)
+                && let Some(rss_bytes) = self.validators.cluster.get_pid(node).and_then(read_rss_bytes)
+            {
+                let (time_us, disk_bytes) = (self.context.get_time_us(), measure_disk_bytes(&local.data_dir));
+                self.context.recorder.record(Event::Footprint { node, time_us, disk_bytes, rss_bytes });
             }
         }
     }

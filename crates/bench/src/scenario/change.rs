@@ -55,12 +55,14 @@ impl Rosters {
     }
 
     /// Returns the nodes among which a fault with `target` draws, whatever its `region`, `host` and `role` are.
-    pub fn list_candidates(&self, target: &Target, follower_count: usize) -> Vec<u32> {
+    pub fn list_candidates(&self, target: &Target, [follower_count, archive_count]: [usize; 2]) -> Vec<u32> {
         let keyed_count = self.regions.len() as u32;
         let is_member = |epoch: usize, node: &u32| self.members[epoch].binary_search(node).is_ok();
         let mut nodes = Vec::from_iter(0..keyed_count);
+        let first_archive = keyed_count + follower_count as u32;
         match target.group {
-            Some(Group::Followers) => nodes = (keyed_count..keyed_count + follower_count as u32).collect(),
+            Some(Group::Followers) => nodes = (keyed_count..first_archive).collect(),
+            Some(Group::Archives) => nodes = (first_archive..).take(archive_count).collect(),
             Some(Group::Joiners) => nodes.retain(|node| !is_member(0, node)),
             Some(Group::Leavers) => nodes.retain(|node| !is_member(self.members.len() - 1, node)),
             None => {}
@@ -112,9 +114,10 @@ mod tests {
         ];
         assert_eq!(rosters.members, expected);
         let list_candidates =
-            |group, epoch| rosters.list_candidates(&Target { group, epoch, ..Target::default() }, 2);
+            |group, epoch| rosters.list_candidates(&Target { group, epoch, ..Target::default() }, [2, 1]);
         assert_eq!(list_candidates(Some(Group::Joiners), Some(1)), [4, 5, 6, 7]);
         assert_eq!(list_candidates(Some(Group::Leavers), None), Vec::from_iter(0..11));
         assert_eq!(list_candidates(Some(Group::Followers), None), [15, 16]);
+        assert_eq!(list_candidates(Some(Group::Archives), None), [17]);
     }
 }

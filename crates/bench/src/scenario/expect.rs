@@ -87,6 +87,11 @@ pub struct Expect {
     /// The peak resident memory of any validator.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_validator_rss_mb: Option<f64>,
+    /// This and the next are a validator's peak in the last sixth of the window, divided by that in the second sixth.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_disk_growth_ratio: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_rss_growth_ratio: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_missed_slots: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]

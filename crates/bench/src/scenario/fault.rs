@@ -166,8 +166,9 @@ pub enum Group {
     Joiners,
     /// The validators that are not in the last epoch.
     Leavers,
-    /// The nodes without keys.
+    /// The nodes without keys, apart from the archives.
     Followers,
+    Archives,
 }
 
 /// A number of validators. The named ones follow the size of the cluster.

@@ -38,6 +38,11 @@ pub struct Scenario {
     pub validators: usize,
     /// If there are any, subscribers and senders use them in place of the validators.
     pub followers: usize,
+    /// Further followers that keep every block and serve no load. Every other node lists them as its archives.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub archives: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retain_blocks: Option<u64>,
     pub duration_s: f64,
     pub warmup_s: f64,
     pub block_interval_ms: u64,
@@ -73,6 +78,10 @@ pub struct Application {
     pub genesis: Option<PathBuf>,
 }
 
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
 fn get_default_weight() -> f64 {
     1.0
 }
@@ -93,6 +102,8 @@ impl Default for Scenario {
             seed: 1,
             validators: 1000,
             followers: 0,
+            archives: 0,
+            retain_blocks: None,
             duration_s: 120.0,
             warmup_s: 10.0,
             block_interval_ms: 500,
@@ -142,10 +153,16 @@ impl Scenario {
         regions.flat_map(|(region, size)| std::iter::repeat_n(region.name.clone(), size)).collect()
     }
 
-    /// Returns `spec` with this scenario's block interval, parameters and injected network.
+    /// Returns `spec` with this scenario's block interval, parameters, pruning and injected network.
     pub fn configure_cluster(&self, spec: ClusterSpec) -> ClusterSpec {
         let (parameters, network) = (self.parameters.clone(), self.network.get_injected_spec());
-        ClusterSpec { block_interval_ms: self.block_interval_ms, parameters, network, ..spec }
+        let Self { block_interval_ms, retain_blocks, archives: archive_count, .. } = *self;
+        ClusterSpec { block_interval_ms, parameters, network, retain_blocks, archive_count, ..spec }
+    }
+
+    /// Returns the number of nodes without keys: the followers, and then the archives.
+    pub(crate) fn count_keyless_nodes(&self) -> usize {
+        self.followers + self.archives
     }
 
     /// Returns the application without its ports.

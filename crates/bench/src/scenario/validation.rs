@@ -17,6 +17,7 @@ use super::{
 const MIN_PAYLOAD_BYTES: usize = 16;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 10_000.0;
+const MAX_ARCHIVE_COUNT: f64 = 8.0;
 const MAX_RATE: f64 = 1e6;
 /// Each batch that awaits its answer holds a connection.
 const MAX_BATCHES_PER_SECOND: f64 = 2000.0;
@@ -81,6 +82,9 @@ impl Scenario {
             "followers",
             &format!("must be 0, or at least one for each of the {} regions", self.regions.len()),
         )?;
+        check_range("archives", self.archives as f64, 0.0..=MAX_ARCHIVE_COUNT)?;
+        check_range("retain_blocks", self.retain_blocks.map(|count| count as f64), 1.0..=u32::MAX.into())?;
+        require(self.retain_blocks.is_none() || self.archives > 0, "retain_blocks", "needs `archives`")?;
         check_range("block_interval_ms", self.block_interval_ms as f64, 10.0..=60_000.0)?;
         check_range("duration_s", self.duration_s, self.block_interval_ms as f64 / 1e3..=MAX_DURATION_S)?;
         check_range("warmup_s", self.warmup_s, 0.0..=MAX_DURATION_S)?;
@@ -425,6 +429,13 @@ impl Scenario {
             &format!("{key}.target.group"),
             &message,
         )?;
+        require(
+            (applies_to_followers && !kind.loses_data()) || target.group != Some(Group::Archives),
+            &format!("{key}.target.group"),
+            &format!(
+                "cannot be `archives` for kind `{kind}`, which affects messages between validators or data"
+            ),
+        )?;
         self.validate_target(format!("{key}.target"), target, rosters)
     }
 
@@ -459,7 +470,7 @@ impl Scenario {
             || target.group.is_some()
             || target.epoch.is_some();
         require(target.role.is_none() || !has_group, &key, "may combine `role` only with `count`")?;
-        let mut candidates = rosters.list_candidates(target, self.followers);
+        let mut candidates = rosters.list_candidates(target, [self.followers, self.archives]);
         require(!candidates.is_empty(), &key, "has a `group` or an `epoch` without any node")?;
         if let Some(name) = &target.region {
             let region = self.check_region(&format!("{key}.region"), name)?;

@@ -130,3 +130,19 @@ fn host_that_rejoins_is_judged_by_the_audits_before_and_after_its_join() {
         ["validator 1 signed height 4 as saved, but its disk ended at height 3 at the end"]
     );
 }
+
+#[test]
+fn pruning_beyond_the_archive_or_within_the_retention_breaks_p4() {
+    let create_run = |retain_blocks, archived_height| {
+        let mut run = Run::new();
+        let scenario = &mut run.history.header.scenario;
+        (scenario.archives, scenario.retain_blocks) = (1, Some(retain_blocks));
+        let block_hash = run.get_observation(Level::Full, archived_height).finality.block_hash;
+        run.add_event(Event::Disk { validator: 4, height: archived_height, block_hash });
+        run.add_event(Event::PrunedDisk { validator: 0, earliest_height: 3 });
+        run
+    };
+    create_run(2, 2).assert_no_violation();
+    create_run(2, 1).assert_violation("P4", "node 0 has pruned height 2, but the archives end at height 1");
+    create_run(3, 2).assert_violation("P4", "but the retention begins after height 1");
+}
