@@ -150,7 +150,7 @@ mod tests {
         Control::Hello(Hello { instance_id: 9, max_protocol_version: 6 }),
         Control::Parameters(ParameterValues {
             epoch: Epoch(8),
-            values: [1, 2, 3, 4, 5, 6, 7, 8, 9, u64::MAX],
+            values: [1, 2, 3, 4, 5, 6, 7, 8, u64::MAX],
         }),
         Control::DuplicateKey(DuplicateKeyReport {
             is_excluded: true,

@@ -14,11 +14,10 @@ const PARAMETER_NAMES: [&str; PARAMETER_COUNT] = [
     "stripe_bytes",
     "global_merge",
     "max_delay_ms",
-    "data_path",
     "max_transactions_per_second",
     "the digest of the initial hosts",
 ];
-pub const PARAMETER_COUNT: usize = 10;
+pub const PARAMETER_COUNT: usize = 9;
 
 /// What a process announces on each connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +62,6 @@ impl EpochSettings {
             parameters.stripe_bytes as u64,
             parameters.global_merge.into(),
             parameters.max_delay_ms,
-            parameters.data_path as u64,
             parameters.max_transactions_per_second,
             compute_host_digest(info),
         ];

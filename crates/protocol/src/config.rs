@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use tiercert_consensus::{Schedule, SlotSchedule};
-use tiercert_types::{
-    DataPath, Epoch, EpochInfo, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound,
-};
+use tiercert_types::{Epoch, EpochInfo, Hash, Parameters, Statement, ValidatorIndex, get_fault_bound};
 
 use crate::{identity::ChainIdentity, topology::Topology};
 
@@ -43,13 +41,7 @@ impl Config {
             validator_count: validators.members.len(),
             threshold: validators.get_threshold(),
             share_width: validators.share_width,
-            parameters: Parameters {
-                // Only the lanes keep the order of a sender's nonces, and carry the gas of transactions.
-                data_path: chain
-                    .initial_app_height
-                    .map_or(validators.parameters.data_path, |_| DataPath::Lanes),
-                ..validators.parameters.clone()
-            },
+            parameters: validators.parameters.clone(),
             index,
             shard: topology.get_shard(index),
             region: topology.get_region(index),

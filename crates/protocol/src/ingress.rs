@@ -9,8 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, DataPath, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES,
-    MAX_UNCERTIFIED_COUNT, ValidatorIndex,
+    Aggregate, Bitmap, Block, Certificate, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES, MAX_UNCERTIFIED_COUNT,
+    ValidatorIndex,
 };
 
 use crate::{
@@ -342,10 +342,7 @@ impl Ingress<'_> {
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
             Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             // The lanes verify a batch, once they know that it is needed.
-            Message::Lane(message) => {
-                require(self.config.parameters.data_path == DataPath::Lanes, Unneeded)?;
-                Message::Lane(message)
-            }
+            Message::Lane(message) => Message::Lane(message),
             Message::SpaceClaim => Message::SpaceClaim,
             Message::Shutdown => Message::Shutdown,
             Message::DrainAnnouncement => Message::DrainAnnouncement,

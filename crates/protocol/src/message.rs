@@ -489,7 +489,6 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         block_hash: Hash,
         is_query: bool,
     },
-    /// Ignored unless the chain uses [`DataPath::Lanes`](tiercert_types::DataPath::Lanes).
     Lane(LaneMessage),
     /// To a combiner, or with [`Hop::Direct`] to a proposer or collector. The sender has verified the signatures.
     ExecutionVotes {

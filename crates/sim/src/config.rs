@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Schedule, compute_proposer_order};
 use tiercert_crypto::{Scheme, testing::TestChain};
 use tiercert_types::{
-    Aggregate, Bitmap, DataPath, Epoch, EpochInfo, FullCertificate, Genesis, GenesisApplication,
-    GenesisValidator, Hash, Parameters, PeerId, Statement, ValidatorIndex, get_threshold,
+    Aggregate, Bitmap, Epoch, EpochInfo, FullCertificate, Genesis, GenesisApplication, GenesisValidator,
+    Hash, Parameters, PeerId, Statement, ValidatorIndex, get_threshold,
 };
 
 use crate::{NodeId, Property, mock::MockScheme};
@@ -61,17 +61,6 @@ pub struct Config {
     pub only_property: Option<Property>,
 }
 
-/// `DATA_PATH` runs every test, campaign and comparison on another data path.
-pub(crate) fn read_default_data_path() -> DataPath {
-    match std::env::var("DATA_PATH").as_deref() {
-        Err(_) => DataPath::default(),
-        Ok("estimates") => DataPath::Estimates,
-        Ok("feedback") => DataPath::Feedback,
-        Ok("lanes") => DataPath::Lanes,
-        Ok(name) => panic!("DATA_PATH is {name:?}, and must be \"estimates\", \"feedback\" or \"lanes\""),
-    }
-}
-
 impl Config {
     /// Correct validators in three equal regions that are 20, 80 and 150 ms apart.
     pub fn new(validator_count: usize) -> Self {
@@ -80,7 +69,7 @@ impl Config {
             regions: (0..validator_count).map(|index| index * 3 / validator_count).collect(),
             joiner_count: 0,
             delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
-            parameters: Parameters { data_path: read_default_data_path(), ..Parameters::default() },
+            parameters: Parameters::default(),
             block_interval_ms: 500,
             share_width: 1,
             initial_app_height: None,

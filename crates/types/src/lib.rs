@@ -62,7 +62,7 @@ pub use genesis::{
 pub use identifiers::{Epoch, Height, Slot, ValidatorIndex, View};
 pub use limits::Limits;
 pub use nonce::{NoncePath, NonceTree};
-pub use parameters::{DataPath, Parameters};
+pub use parameters::Parameters;
 pub use query::{ProofOperation, Query, QueryResponse};
 pub use record::{DurableState, Record, Vote, VoteKind};
 pub use result::{

@@ -8,26 +8,6 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::development::CombineMode;
 
-/// How transactions reach the voters. `journal/data-path-designs.md` compares the choices.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
-pub enum DataPath {
-    /// The proposer sends the whole body, whose size follows estimates of the links and disks.
-    #[default]
-    Estimates,
-    /// Each region orders its transactions, and sends a large load ahead of the block, as fast as a quorum acknowledges
-    /// it. That doubles the payload of a limited link, keeps rounds short behind a slow link or disk, and keeps the order of
-    /// each client. It is off because a slow region that no quorum needs then falls behind, which tests of the simulator
-    /// forbid. Turn it on if the order matters, or for more than 10,000 transactions a second.
-    Lanes,
-    /// The proposer sends the whole body, whose size follows the duration of the latest views. That shortens the rounds
-    /// behind one slow link or disk. It is off because it refuses loads that fit. Turn it on only to compare it with `Lanes`.
-    Feedback,
-}
-
 /// Protocol settings on which all validators agree. None of them affects safety.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -48,7 +28,6 @@ pub struct Parameters {
     pub global_merge: bool,
     /// The longest expected one-way delay between two validators. All timeouts derive from it.
     pub max_delay_ms: u64,
-    pub data_path: DataPath,
     /// A block holds at most what this allows in one block interval. It bounds the transaction index, whose entries
     /// cost the same however small their transactions are.
     pub max_transactions_per_second: u64,
@@ -64,7 +43,6 @@ impl Default for Parameters {
             stripe_bytes: 12 << 10,
             global_merge: false,
             max_delay_ms: 150,
-            data_path: DataPath::default(),
             max_transactions_per_second: 64_000,
         }
     }
@@ -87,8 +65,6 @@ struct BaseParameters {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ExtendedParameters {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    data_path: Option<DataPath>,
     #[serde(skip_serializing_if = "Option::is_none")]
     max_transactions_per_second: Option<u64>,
 }
@@ -115,12 +91,10 @@ pub(crate) fn serialize_parameters<S: Serializer>(
         stripe_bytes,
         global_merge,
         max_delay_ms,
-        data_path,
         max_transactions_per_second,
     } = *parameters;
     let default = Parameters::default();
     let extended = ExtendedParameters {
-        data_path: Some(data_path).filter(|value| *value != default.data_path),
         max_transactions_per_second: Some(max_transactions_per_second)
             .filter(|value| *value != default.max_transactions_per_second),
     };
@@ -155,8 +129,7 @@ fn merge_parameter<T: PartialEq>(
 
 impl ExtendedParameters {
     pub fn merge_into(self, mut parameters: Parameters) -> Result<Parameters, String> {
-        let (Self { data_path, max_transactions_per_second }, default) = (self, Parameters::default());
-        merge_parameter("data_path", &mut parameters.data_path, data_path, default.data_path)?;
+        let (Self { max_transactions_per_second }, default) = (self, Parameters::default());
         merge_parameter(
             "max_transactions_per_second",
             &mut parameters.max_transactions_per_second,

@@ -1,6 +1,4 @@
-//! `parameters.data_path = "lanes"` on real processes.
-
-use tiercert_types::DataPath;
+//! The lanes on real processes.
 
 use crate::{
     probes::create_unique_transaction,
@@ -10,9 +8,8 @@ use crate::{
 #[test]
 fn lanes_keep_the_order_of_a_client_while_a_validator_fails_and_catches_up() {
     const TRANSACTION_COUNT: usize = 300;
-    let mut cluster = TestCluster::start_with(4, |spec| spec.parameters.data_path = DataPath::Lanes);
+    let mut cluster = TestCluster::start(4);
     let api_url = cluster.get_api_url(0);
-    assert_eq!(fetch_json(&format!("{api_url}/v1/genesis"))["extended_parameters"]["data_path"], "lanes");
     let first_height = cluster.save_transaction(0, "before").finality.header.height + 1;
 
     let (url, mut payloads) = (format!("{api_url}/v1/transactions"), Vec::new());

@@ -114,7 +114,7 @@ fn the_encoding_of_a_ceremony_is_stable() {
         Hash::compute(&Vec::from_iter(cluster.blocks.iter().map(|(_, system_data)| &system_data[..])));
     assert_eq!(
         digest.to_string(),
-        "2ab298c970ff9fb6d98ffab0add584ac5ef9e8b0545b59e83f22f597fb34430c",
+        "ac7dba987d264f6916d36216b534055638177d3f7f724bde1f4a227631886c77",
         "a released encoding of a chunk, a Change or its Parameters must keep decoding"
     );
 }

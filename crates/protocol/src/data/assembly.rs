@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, DataPath, Hash, Header, PartialBody, Transaction, ValidatorIndex};
+use tiercert_types::{Block, Hash, Header, PartialBody, Transaction, ValidatorIndex};
 
 use super::{
     pulls::{Pulls, SpreadHistory},
@@ -495,9 +495,7 @@ impl Assembly {
         if !self.restore_stripes(outbox) {
             return;
         }
-        if context.config.parameters.data_path == DataPath::Lanes
-            && self.get_stripe(0).is_some_and(|bytes| Cut::has_marker(bytes))
-        {
+        if self.get_stripe(0).is_some_and(|bytes| Cut::has_marker(bytes)) {
             self.awaited_cut =
                 self.restore_payload(context, outbox).and_then(|payload| Cut::decode(&payload));
             if self.awaited_cut.is_none() {

@@ -6,8 +6,6 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::DataPath;
-
 use super::{
     disk_rate::DiskRate,
     feedback::{compute_next_limit, scale_block},
@@ -131,7 +129,7 @@ fn find_quantile(values: impl Iterator<Item = u64>, (numerator, denominator): (u
 }
 
 pub struct Capacity {
-    /// Whether [`DataPath::Feedback`] sets `estimate_bytes`.
+    /// Whether feedback sets `estimate_bytes`.
     uses_feedback: bool,
     timeouts: Timeouts,
     /// The size of a full block while the rate is unknown.
@@ -156,7 +154,7 @@ impl Capacity {
         let timeouts = Timeouts::new(config);
         let initial_bytes = get_max_view_us(&timeouts) * INITIAL_BYTES_PER_MS / 1000;
         Self {
-            uses_feedback: config.parameters.data_path == DataPath::Feedback,
+            uses_feedback: false,
             timeouts,
             initial_bytes,
             max_block_bytes: config.parameters.max_block_bytes as u64,

@@ -1,4 +1,4 @@
-//! [`DataPath::Feedback`](tiercert_types::DataPath::Feedback): the block size follows the duration of the views alone.
+//! The block size follows the duration of the views alone.
 //!
 //! A view ends once a quorum has received and synced its block, so that one signal covers links, processors and disks.
 

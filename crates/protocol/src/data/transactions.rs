@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tiercert_consensus::is_includable;
 use tiercert_types::{
-    Block, ClientId, DataPath, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View,
+    Block, ClientId, Hash, MAX_BLOCK_EXPIRY_MS, Refusal, Transaction, ValidatorIndex, View,
 };
 
 use super::{
@@ -41,7 +41,7 @@ const RETENTION_FACTOR: u64 = 4;
 
 pub struct Transactions {
     config: Arc<Config>,
-    /// Set with [`DataPath::Lanes`]. It replaces all that follows, apart from `pool` and the rate of the own disk.
+    /// It replaces all that follows, apart from `pool` and the rate of the own disk.
     pub lanes: Option<Lanes>,
     /// What the application allows for one block. Only the lanes apply it.
     pub max_work: Work,
@@ -63,8 +63,7 @@ impl Transactions {
     pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
         let config = context.config.clone();
         Self {
-            lanes: (config.parameters.data_path == DataPath::Lanes)
-                .then(|| Lanes::new(signer, verifier, context)),
+            lanes: Some(Lanes::new(signer, verifier, context)),
             max_work: Work::UNLIMITED,
             pool: Pool::new(config.index, POOL_BLOCK_COUNT * config.parameters.max_block_bytes),
             arrivals: Arrivals::default(),

@@ -1,4 +1,4 @@
-//! The messages of [`DataPath::Lanes`](tiercert_types::DataPath::Lanes), and the cut that replaces the body of a proposal.
+//! The messages of the lanes, and the cut that replaces the body of a proposal.
 
 use std::{ops::Range, sync::Arc};
 

@@ -8,7 +8,7 @@ use tiercert_protocol::{
     BatchHeader, BatchId, BatchStripes, Hop, LaneEntry, LaneMessage, Message, Segment, SignedBatchHeader,
     StripeLayout, StripeSet,
 };
-use tiercert_types::{Block, DataPath, Transaction, ValidatorIndex, View};
+use tiercert_types::{Block, Transaction, ValidatorIndex, View};
 
 use super::{Adversary, Injection, Interception};
 use crate::{MILLISECOND, config::GENESIS_TIME_MS};
@@ -37,15 +37,12 @@ impl SourceTactic {
 }
 
 impl Adversary {
-    /// Returns the message of the chain's data path that carries `transactions`, each with its flow label, to `hop`.
+    /// Returns the message that carries `transactions`, each with its flow label, to `hop`.
     pub(super) fn build_transaction_message(
         &mut self,
         transactions: Vec<(u16, Transaction)>,
         hop: Hop,
     ) -> Message {
-        if self.keys.genesis.parameters.data_path != DataPath::Lanes {
-            return Message::Transactions { transactions, hop };
-        }
         let entries = transactions.into_iter().map(|(_, transaction)| LaneEntry { transaction, gas: 0 });
         self.stream_count += 1;
         let segment =

@@ -1,7 +1,7 @@
 //! The fault schedule of a campaign. Each seed enables only some kinds, so that no kind always masks another.
 
 use rand::{RngExt, seq::SliceRandom};
-use tiercert_types::{DataPath, Height, development::Faults};
+use tiercert_types::{Height, development::Faults};
 
 use super::{Campaign, pick};
 use crate::{
@@ -80,9 +80,9 @@ impl Campaign {
                 _ => Withheld,
             },
             holds_group_secret: self.rng.random_bool(0.1),
-            sources: match self.simulation.config.parameters.data_path {
-                DataPath::Lanes if self.rng.random_bool(0.3) => pick(&mut self.rng, &SourceTactic::FAULTY),
-                _ => SourceTactic::Correct,
+            sources: match self.rng.random_bool(0.3) {
+                true => pick(&mut self.rng, &SourceTactic::FAULTY),
+                false => SourceTactic::Correct,
             },
             floods_proposers: false,
             fills_pools: self.rng.random_bool(0.1),

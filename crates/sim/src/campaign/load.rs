@@ -25,11 +25,7 @@ pub(super) fn configure_load(config: &mut Config) -> bool {
         && config.regions.len() <= 13
         && !config.byzantine.is_empty();
     if has_load {
-        config.parameters = Parameters {
-            max_block_bytes: MAX_BLOCK_BYTES,
-            data_path: config.parameters.data_path,
-            ..Parameters::default()
-        };
+        config.parameters = Parameters { max_block_bytes: MAX_BLOCK_BYTES, ..Parameters::default() };
         (config.block_interval_ms, config.twins) = (500, Vec::new());
     }
     has_load

@@ -121,7 +121,6 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
             stripe_bytes: pick(rng, &[128, max_block_bytes]),
             max_delay_ms,
             global_merge: rng.random_bool(0.15),
-            data_path: crate::config::read_default_data_path(),
             ..Parameters::default()
         },
         block_interval_ms: if rng.random_bool(if validator_count < 14 { 0.06 } else { 0.2 }) {

@@ -1,4 +1,4 @@
-//! What [`DataPath::Lanes`] adds. `DATA_PATH=lanes` runs all other tests on it too.
+//! The order of transactions, faulty sources, and the pace of the lanes.
 
 use std::time::Duration;
 
@@ -6,17 +6,10 @@ use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::{Acknowledgement, BatchId, LaneEntry, LaneMessage, Message, Segment};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
-use tiercert_types::{DataPath, Level, Parameters, Transaction, ValidatorIndex, View, development::Faults};
+use tiercert_types::{Level, Parameters, Transaction, ValidatorIndex, View, development::Faults};
 
 use crate::{
-    admission::build_four_regions,
-    load::*,
-    packets::start_on_links,
-    slow_links::{
-        build_one_region, check_overload, check_overload_of_one_slow_disk_among_19,
-        check_overload_of_one_slow_link,
-    },
-    support::*,
+    admission::build_four_regions, load::*, packets::start_on_links, slow_links::check_overload, support::*,
     trials::run_trials,
 };
 
@@ -24,18 +17,10 @@ const VALIDATOR_COUNT: usize = 13;
 /// At 200 transactions a second, blocks carry the first size inline, and the second needs batches.
 const PAYLOAD_SIZES: [usize; 2] = [250, 5000];
 
-fn build_lanes_parameters() -> Parameters {
-    Parameters { data_path: DataPath::Lanes, ..Parameters::default() }
-}
-
-fn build_lanes_config(validator_count: usize, byzantine: &[ProcessId]) -> Config {
-    Config { parameters: build_lanes_parameters(), ..build_config(validator_count, byzantine) }
-}
-
 /// One client submits for 6 s, with each of `payload_sizes` for an equal time. After 2 s, `inject_fault` gets its source.
 fn check_order(payload_sizes: &[usize], inject_fault: fn(&mut Simulation, ProcessId)) -> TestResult {
     const TRANSACTION_COUNT: usize = 1200;
-    let mut simulation = start_cluster(build_lanes_config(VALIDATOR_COUNT, &[]))?;
+    let mut simulation = start_cluster(build_config(VALIDATOR_COUNT, &[]))?;
     let sources = record_messages(&mut simulation, |sender, message| {
         matches!(message, Message::Lane(LaneMessage::Receipt { .. })).then_some(sender)
     });
@@ -108,7 +93,7 @@ fn transactions_of_a_client_keep_their_order_when_one_message_is_lost() -> TestR
 fn transactions_of_a_client_keep_their_order_across_an_epoch() -> TestResult {
     PAYLOAD_SIZES.into_iter().try_for_each(|size| {
         check_order(&[size], |simulation, source| {
-            simulation.start_change(&list_others(simulation, &[source]), build_lanes_parameters())
+            simulation.start_change(&list_others(simulation, &[source]), Parameters::default())
         })
     })
 }
@@ -116,7 +101,7 @@ fn transactions_of_a_client_keep_their_order_across_an_epoch() -> TestResult {
 #[test]
 fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
     run_trials(2, |trial| {
-        let mut run = Run::start(trial, build_lanes_config(31, &[]), Some(1000))?;
+        let mut run = Run::start(trial, build_config(31, &[]), Some(1000))?;
         let senders = [Sender::new(0..31, 250_000, SMALL_BYTES)];
         run.apply_load(&senders, 4)?;
         run.submissions.clear();
@@ -145,7 +130,7 @@ fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
 fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
     run_trials(2, |trial| {
         let (config, policy) =
-            (build_lanes_config(VALIDATOR_COUNT, &[]), ExcessPolicy::Queue(Duration::from_millis(50)));
+            (build_config(VALIDATOR_COUNT, &[]), ExcessPolicy::Queue(Duration::from_millis(50)));
         let mut run = start_on_links(trial, config, &[20; 3], Path::default(), policy)?;
         let senders = [Sender::new(0..VALIDATOR_COUNT, 2_500_000, MEDIUM_BYTES)];
         run.apply_load(&senders, 3)?;
@@ -163,7 +148,7 @@ fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
 #[test]
 fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
     run_trials(1, |trial| {
-        let mut run = Run::start(trial, build_lanes_config(120, &[]), Some(1000))?;
+        let mut run = Run::start(trial, build_config(120, &[]), Some(1000))?;
         let relaying = record_messages(&mut run.simulation, |sender, message| match message {
             Message::Lane(LaneMessage::Acknowledgements(all))
                 if all.iter().any(|one| one.validator != to_index(sender)) =>
@@ -181,25 +166,8 @@ fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
 }
 
 #[test]
-fn overload_of_one_slow_link_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
-    check_overload_of_one_slow_link(
-        Config { parameters: build_lanes_parameters(), ..build_one_region(7) },
-        2,
-        1500,
-    );
-}
-
-#[test]
-fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms() {
-    check_overload_of_one_slow_disk_among_19(Config {
-        parameters: build_lanes_parameters(),
-        ..build_one_region(19)
-    });
-}
-
-#[test]
 fn extreme_values_in_messages_do_no_harm() -> TestResult {
-    let mut simulation = start_cluster(build_lanes_config(4, &[1]))?;
+    let mut simulation = start_cluster(build_config(4, &[1]))?;
     for value in [0, u64::MAX] {
         let (index, transaction) =
             (ValidatorIndex(value as u32), Transaction { payload: Default::default(), expires_at_ms: value });
@@ -235,8 +203,7 @@ fn extreme_values_in_messages_do_no_harm() -> TestResult {
 #[test]
 fn slow_region_keeps_up_under_a_cap_on_the_rate_of_the_chain() {
     let mut config = build_four_regions(16);
-    config.parameters =
-        Parameters { data_path: DataPath::Lanes, max_block_bytes: 192 << 10, ..config.parameters };
+    config.parameters.max_block_bytes = 192 << 10;
     check_overload(config, &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
 }
 
@@ -244,7 +211,7 @@ fn slow_region_keeps_up_under_a_cap_on_the_rate_of_the_chain() {
 fn check_faulty_sources(tactic: SourceTactic, max_missed_slot_count: u64, max_refused_percent: u64) {
     for bytes_per_second in [100_000, 1_000_000] {
         run_trials(2, |trial| {
-            let config = Config { seed: trial.rng.random(), ..build_lanes_config(VALIDATOR_COUNT, &[]) };
+            let config = Config { seed: trial.rng.random(), ..build_config(VALIDATOR_COUNT, &[]) };
             let mut simulation = start_cluster(config)?;
             let sources = record_messages(&mut simulation, |sender, message| {
                 matches!(message, Message::Lane(LaneMessage::Receipt { .. })).then_some(sender)
@@ -253,7 +220,7 @@ fn check_faulty_sources(tactic: SourceTactic, max_missed_slot_count: u64, max_re
             let mut byzantine = vec![sources.borrow()[0]];
             byzantine.extend(trial.select(list_others(&simulation, &byzantine), 3));
 
-            let mut run = Run::start(trial, build_lanes_config(VALIDATOR_COUNT, &byzantine), Some(1000))?;
+            let mut run = Run::start(trial, build_config(VALIDATOR_COUNT, &byzantine), Some(1000))?;
             run.simulation.set_tactics(Tactics { sources: tactic, ..Tactics::default() });
             let senders =
                 [Sender::new(list_others(&run.simulation, &byzantine), bytes_per_second, 2000..=3000)];

@@ -1,4 +1,4 @@
-//! [`DataPath::Lanes`](tiercert_types::DataPath::Lanes): one source in each region orders its transactions.
+//! One source in each region orders its transactions.
 //!
 //! ```text
 //! entry validator -> source -> offer -> the next proposer, whose block carries it inline        (a small load)
