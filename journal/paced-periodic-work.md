@@ -56,3 +56,25 @@ writeback, 30 s plus 5, so the likely cause is the hypervisor flushing the 270 M
 
 The check's reads do not cause the episodes. They may prolong them: two of its three runs had one of about 30 s, and no other run had. Three runs do not establish that, and the check was kept.
 Three earlier runs with 3 to 24% steal time in their slowest rounds had medians of 686 to 918 ms, and showed nothing.
+
+## The disk does it without validators
+
+1,000 threads each wrote to a file of their own twice a second, with direct I/O and `fdatasync`, for 85 s on an otherwise idle machine of the same kind. The two rates alternated.
+
+| Bytes in each write | Rate | p90 of a write and its sync, in windows of 2 s |
+|---|---|---|
+| 132 KiB, as `zaredo.toml` | 270 MB/s | 1 ms, but **264 to 422 ms for 22 and 26 s** in two of three runs, from 50 s on. The third stayed within 14 ms |
+| 8 KiB | 16 MB/s | At most 1 ms in all three runs |
+
+So the episodes belong to the virtual disk at that rate, and no validator causes them. Which mechanism of the hypervisor does is still unknown. A vote must wait for its sync,
+so the only cure is fewer validators on one disk.
+
+At 2fa03fa, three alternating runs of `zaredo.toml` gave:
+
+| | dab586e | 2fa03fa |
+|---|---|---|
+| Full p99, ms | 1,945, 4,105, 3,868 | **2,144**, 578, 567 |
+| Missed slots | 2, 7, 6 | **16**, 0, 0 |
+| Refused transactions | 0, 5,788, 4,836 | **1,356**, 0, 0 |
+
+The median was 9 ms higher at 2fa03fa, and the CPU for each validator and block rose from 11.0 ms to between 11.2 and 11.6.
