@@ -14,11 +14,13 @@ const SCREENS = [
 ];
 /** The width of A4 paper between margins of 1 cm. */
 const PAPER = { width: 718, colorScheme: "light" };
-const SWEEP_SECTIONS = ["finality", "time", "stages", "transactions", "cost", "quorum", "method"];
+const SWEEP_SECTIONS = ["finality", "time", "stages", "transactions", "cost", "quorum", "runs", "method"];
+const EXPERIMENT_SECTIONS = ["backlog", "bad-shares", "timeouts", "changes", "region-loss"];
 const PAGES = {
-  "synthetic/report.html": [...SWEEP_SECTIONS, "backlog", "bad-shares", "timeouts", "setups"],
+  "synthetic/report.html": [...SWEEP_SECTIONS, ...EXPERIMENT_SECTIONS, "setups"],
   "synthetic/run0/report.html": ["finality", "timeouts", "method"],
-  "real/report.html": SWEEP_SECTIONS,
+  "real/report.html": [...SWEEP_SECTIONS, ...EXPERIMENT_SECTIONS],
+  "published/report.html": [...SWEEP_SECTIONS, ...EXPERIMENT_SECTIONS],
   "real/runs/batch-0008-seed1/report.html": ["finality", "stages", "transactions", "cost", "method"],
 };
 
@@ -98,7 +100,9 @@ for (const [name, sections] of Object.entries(PAGES)) {
 function readTable(page, selector) {
   const readRows = (table) =>
     [...table.tBodies[0].rows].map((row) =>
-      Object.fromEntries([...row.cells].reverse().map((cell) => [cell.dataset.label ?? "name", cell.textContent])),
+      Object.fromEntries(
+        [...row.cells].reverse().map((cell) => [cell.tagName === "TH" ? "name" : cell.dataset.label, cell.textContent]),
+      ),
     );
   return page.locator(`${selector} table`).first().evaluate(readRows);
 }
@@ -131,7 +135,7 @@ for (const directory of ["synthetic", "real"]) {
     const [columns, ...records] = readFileSync(getPath(`${directory}/report.csv`), "utf8")
       .split("\n")
       .map((line) => line.split(","));
-    for (const [level, tableNumber, chartNumber] of [["preliminary", 2, 1], ["full", 1, 2], ["saved", 3, 3]]) {
+    for (const [level, tableNumber] of [["preliminary", 2], ["full", 1], ["saved", 3]]) {
       const rows = await readTable(page, `#finality details:nth-of-type(${tableNumber})`);
       assert.equal(rows.length, points.length);
       for (const [index, row] of rows.entries()) {
@@ -142,7 +146,7 @@ for (const directory of ["synthetic", "real"]) {
         assert.equal(parseFigure(row.Rounds), points[index].rounds);
         assert.equal(row.p99.endsWith("†"), points[index].rounds < 300);
       }
-      const markers = `#finality figure:nth-of-type(${chartNumber}) circle title`;
+      const markers = `#finality details:nth-of-type(${tableNumber}) circle title`;
       for (const [mode, size, value] of await findMatches(page, markers, /(\w+) p99 at (\S+): (\S+)/g)) {
         assertRounded(findRow(rows, mode, size).p99, parseFigure(value));
       }
@@ -180,12 +184,19 @@ for (const directory of ["synthetic", "real"]) {
   test(`the ${directory} report's conclusions on costs and regions agree with their other mentions`, async () => {
     const page = await openPage(`${directory}/report.html`);
     const costs = await readTable(page, "#cost");
-    const names = ["cluster's CPU", "cluster's bandwidth", "Mean validator's CPU", "Mean validator's memory"];
+    const names = [
+      "cluster's CPU",
+      "cluster's bandwidth",
+      "Mean validator's CPU",
+      "Mean validator's memory",
+      "Busiest validator's CPU",
+      "Busiest validator's bandwidth",
+    ];
     assert.deepEqual(
       (await findMatches(page, "#cost .conclusion", /(\S+×)/g)).flat(),
       names.map((name) => costs.find((row) => row.name.includes(name)).Change),
     );
-    assert.equal(await page.textContent("#facts a"), await page.textContent("#quorum .conclusion"));
+    assert.equal(await page.textContent('#facts a[href="#quorum"]'), await page.textContent("#quorum .conclusion"));
   });
 }
 
@@ -229,6 +240,18 @@ for (const directory of ["synthetic", "real"]) {
     await page.screenshot({ path: getPath(`${directory}/finality.png`) });
   });
 }
+
+test("only a section without runs says so", async () => {
+  const listMissing = async (name) =>
+    (await openPage(name)).$$eval(".missing", (notes) => notes.map((note) => note.closest("section").id).sort());
+  assert.deepEqual(await listMissing("synthetic/report.html"), []);
+  assert.deepEqual(await listMissing("real/report.html"), [...EXPERIMENT_SECTIONS, "finality"].sort());
+});
+
+test("a narrow table shows the heading of its first column", async () => {
+  const cell = (await openPage("synthetic/report.html", SCREENS[1])).locator("#finality tbody th").first();
+  assert.equal(await cell.evaluate((element) => getComputedStyle(element, "::before").content), '"Mode"');
+});
 
 test("markup in a scenario's name is shown as text", async () => {
   const page = await openPage("synthetic/run0/report.html");

@@ -15,6 +15,8 @@ const TIMEOUT_ROW_HEIGHT: f64 = 10.0;
 const CROSS_SPACING: f64 = 9.0;
 /// A series with more points has no markers.
 const MAX_MARKER_COUNT: usize = 16;
+/// A series with more points has a thinner line, so that single points stay distinguishable.
+const MAX_THICK_LINE_POINT_COUNT: usize = 150;
 /// The y axis is logarithmic if the largest value exceeds the smallest by this factor.
 const LOGARITHMIC_RATIO: f64 = 10.0;
 
@@ -39,6 +41,8 @@ pub struct Series {
     pub ranges: Vec<(f64, [f64; 2])>,
     /// The x of each point that rests on few samples. It gets a hollow marker, and no line reaches it.
     pub uncertain_xs: Vec<f64>,
+    /// The x of each point that gets a square around its marker.
+    pub marked_xs: Vec<f64>,
 }
 
 impl Series {
@@ -55,6 +59,7 @@ impl Series {
             points: points.into_iter().collect(),
             ranges: Vec::new(),
             uncertain_xs: Vec::new(),
+            marked_xs: Vec::new(),
         }
     }
 
@@ -64,6 +69,7 @@ impl Series {
 
     fn render_path(&self, path: &str) -> Markup {
         let (width, dashes) = match self.stroke {
+            Stroke::Primary if self.points.len() > MAX_THICK_LINE_POINT_COUNT => (1.0, None),
             Stroke::Primary => (2.0, None),
             Stroke::Secondary => (1.3, Some("5 3")),
             Stroke::Reference => (1.6, Some("1.6 3")),
@@ -80,6 +86,14 @@ impl Series {
     }
 }
 
+/// Where a linear y axis starts.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Zero,
+    /// Just below the least value, which separates lines that are close to each other.
+    LeastValue,
+}
+
 #[derive(Clone)]
 struct Axis {
     /// Ascending. The first and the last are the ends of the axis.
@@ -88,23 +102,26 @@ struct Axis {
 }
 
 impl Axis {
-    /// Returns an axis from 0 that holds the finite `values`.
-    fn fit_linear(values: impl IntoIterator<Item = f64>) -> Self {
-        let maximum = values.into_iter().filter(|value| value.is_finite()).fold(1.0, f64::max);
-        let magnitude = 10f64.powf((maximum / 5.0).log10().floor());
+    /// Returns an axis that holds `minimum` and the finite `values`, which are not below it.
+    fn fit_linear(minimum: f64, values: impl IntoIterator<Item = f64>) -> Self {
+        let maximum = values.into_iter().filter(|value| value.is_finite()).fold(minimum + 1.0, f64::max);
+        let span = maximum - minimum;
+        let magnitude = 10f64.powf((span / 5.0).log10().floor());
         let steps = [1.0, 2.0, 2.5, 5.0].map(|factor| factor * magnitude);
-        let step = steps.into_iter().find(|step| maximum / step <= 5.0).unwrap_or(10.0 * magnitude);
-        let ticks = (0..=(maximum / step).ceil() as u32).map(|index| f64::from(index) * step).collect();
-        Self { ticks, is_logarithmic: false }
+        let step = steps.into_iter().find(|step| span / step <= 5.0).unwrap_or(10.0 * magnitude);
+        let indices = (minimum / step).floor() as u64..=(maximum / step).ceil() as u64;
+        Self { ticks: indices.map(|index| index as f64 * step).collect(), is_logarithmic: false }
     }
 
     /// Returns a logarithmic axis if `values` span a wide range, and a linear one otherwise.
-    fn fit(values: impl IntoIterator<Item = f64>) -> Self {
+    fn fit(values: impl IntoIterator<Item = f64>, origin: Origin) -> Self {
         let values: Vec<f64> = values.into_iter().filter(|value| value.is_finite() && *value > 0.0).collect();
         let least = values.iter().copied().fold(f64::INFINITY, f64::min).max(1.0);
         let greatest = values.iter().copied().fold(0.0, f64::max).min(1e12);
         if greatest <= LOGARITHMIC_RATIO * least {
-            return Self::fit_linear(values);
+            // Labels have three significant digits, so a span under a tenth of the values would repeat them.
+            let minimum = if origin == Origin::Zero { 0.0 } else { least.min(0.9 * greatest) };
+            return Self::fit_linear(minimum, values);
         }
         let factors: &[f64] = if greatest <= 60.0 * least { &[1.0, 2.0, 5.0] } else { &[1.0, 3.0] };
         let decades = (0..=12).map(|exponent| 10f64.powi(exponent));
@@ -136,6 +153,7 @@ pub struct Chart {
     pub x_label: &'static str,
     pub y_label: &'static str,
     pub series: Vec<Series>,
+    x_axis: Axis,
     y_axis: Axis,
     /// The height of the timeout band, in series.
     timeout_row_count: usize,
@@ -143,7 +161,7 @@ pub struct Chart {
 
 /// The coordinates of a chart's plot area.
 struct Frame<'a> {
-    x_axis: Axis,
+    x_axis: &'a Axis,
     y_axis: &'a Axis,
     right: f64,
     top: f64,
@@ -182,10 +200,15 @@ impl Frame<'_> {
         let bars = series.ranges.iter().filter(|(_, [low, high])| low < high).map(|&(x, [low, high])| {
             format!("M{} {}m-3 0h6m-3 0V{}m-3 0h6", self.locate_x(x), locate_y(low), locate_y(high))
         });
+        let marked = series.points.iter().filter(|point| series.marked_xs.contains(&point.0));
+        let squares = marked.map(|&(x, y)| format!("M{} {}m-5 -5h10v10h-10z", self.locate_x(x), locate_y(y)));
         let has_markers = series.stroke == Stroke::Primary && series.points.len() <= MAX_MARKER_COUNT;
         html! {
             (series.render_path(&line))
             path d=(String::from_iter(bars)) fill="none" stroke=(series.color) {}
+            @if !series.marked_xs.is_empty() {
+                path.marks d=(String::from_iter(squares)) fill="none" stroke=(series.color) stroke-width="0.8" {}
+            }
             path.timeouts d=(crosses) fill="none" stroke=(series.color) stroke-width="1.7" {}
             @for &(x, y) in series.points.iter().filter(|&&(x, y)| y.is_finite() && (has_markers || is_uncertain(x))) {
                 circle cx=(self.locate_x(x)) cy=(self.locate_y(y)) r="2.6" stroke=(series.color)
@@ -202,6 +225,11 @@ fn count_timeout_rows(series: &[Series]) -> usize {
     primary.filter(|series| series.iter_values().any(f64::is_infinite)).count()
 }
 
+fn fit_axes<'a>(series: impl Iterator<Item = &'a Series> + Clone, origin: Origin) -> (Axis, Axis) {
+    let x_values = series.clone().flat_map(|series| &series.points).map(|point| point.0);
+    (Axis::fit_linear(0.0, x_values), Axis::fit(series.flat_map(Series::iter_values), origin))
+}
+
 impl Chart {
     pub fn new(
         title: impl Into<String>,
@@ -209,18 +237,18 @@ impl Chart {
         y_label: &'static str,
         series: Vec<Series>,
     ) -> Self {
-        let y_axis = Axis::fit(series.iter().flat_map(Series::iter_values));
+        let (x_axis, y_axis) = fit_axes(series.iter(), Origin::Zero);
         let timeout_row_count = count_timeout_rows(&series);
-        Self { title: title.into(), x_label, y_label, series, y_axis, timeout_row_count }
+        Self { title: title.into(), x_label, y_label, series, x_axis, y_axis, timeout_row_count }
     }
 
-    /// Gives all `charts` one y axis, so that they can be compared by eye.
-    pub fn share_y_axis(charts: &mut [Self]) {
-        let axis = Axis::fit(charts.iter().flat_map(|chart| &chart.series).flat_map(Series::iter_values));
+    /// Gives all `charts` the same axes, so that they can be compared by eye.
+    pub fn share_axes(charts: &mut [Self], origin: Origin) {
+        let axes = fit_axes(charts.iter().flat_map(|chart| &chart.series), origin);
         let row_count = charts.iter().map(|chart| chart.timeout_row_count).max().unwrap_or(0);
-        charts
-            .iter_mut()
-            .for_each(|chart| (chart.y_axis, chart.timeout_row_count) = (axis.clone(), row_count));
+        for chart in charts {
+            ((chart.x_axis, chart.y_axis), chart.timeout_row_count) = (axes.clone(), row_count);
+        }
     }
 
     /// Returns the contents of an `svg` element of the given size, without the title and the legend.
@@ -228,9 +256,7 @@ impl Chart {
         let band_height = self.timeout_row_count as f64 * TIMEOUT_ROW_HEIGHT + 6.0;
         let has_band = self.timeout_row_count > 0;
         let frame = Frame {
-            x_axis: Axis::fit_linear(
-                self.series.iter().flat_map(|series| &series.points).map(|point| point.0),
-            ),
+            x_axis: &self.x_axis,
             y_axis: &self.y_axis,
             right: width - RIGHT_MARGIN,
             top: TOP_MARGIN + if has_band { band_height + 8.0 } else { 0.0 },

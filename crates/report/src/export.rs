@@ -5,6 +5,7 @@ use tiercert_types::Level;
 
 use crate::{
     Failure, Verdict,
+    contention::{find_cpu_utilization, find_steal_fraction},
     format::get_mode_name,
     group::{Group, Point, convert_latency, count_hosts, describe_machines},
     results::Summary,
@@ -23,6 +24,7 @@ pub fn format_json(groups: &[Group], failures: &[Failure], verdict: &Verdict) ->
             "has_few_rounds": point.has_few_rounds(),
             "floor_ms": point.runs[0].floor_ms,
             "host_saturated": point.is_saturated(),
+            "host_contended": point.is_contended(),
             "latency_ms": point.latency_ms,
             "combine_cpu_ms_per_block": point.compute_mean(|run| run.combine.cpu_ms_per_block),
             "violations": Vec::from_iter(point.runs.iter().flat_map(|run| &run.violations)),
@@ -126,6 +128,8 @@ fn describe_run(group: &Group, run: &Summary) -> Row {
         ("validator_sent_mbit_s", format_cell(usage.sent_mbit_s.mean)),
         ("validator_disk_mb_s", format_cell(usage.disk_mb_s.mean)),
         ("violations", run.violations.len().to_string()),
+        ("max_cpu_utilization", format_cell(find_cpu_utilization(run))),
+        ("max_steal_fraction", find_steal_fraction(run).map(format_cell).unwrap_or_default()),
     ];
     let mut row = describe_point(group, &Point::new(vec![run]));
     row.retain(|(column, _)| !column.contains("repeat"));

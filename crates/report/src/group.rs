@@ -10,6 +10,7 @@ use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     confidence::MIN_ROUND_COUNT,
+    contention::is_contended,
     format::{format_machine_count, format_number, format_range, replace_control_characters},
     network::{describe_network, get_network_key, get_network_kind},
     results::{NetworkKind, PerLevel, Percentiles, Summary},
@@ -121,6 +122,22 @@ impl<'a> Point<'a> {
 
     pub fn is_saturated(&self) -> bool {
         self.runs.iter().any(|run| run.resources.host_saturated)
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.runs.iter().any(|run| is_contended(run))
+    }
+
+    /// Returns the repeat with the greatest p99 at level full, then with the slowest round.
+    pub fn find_slowest_run(&self) -> &'a Summary {
+        let get_key = |run: &Summary| {
+            let latency = Percentiles::compute(run.round_rows.iter().map(|round| round.latency_ms.full));
+            [latency.p99, latency.max].map(convert_latency)
+        };
+        let is_slower = |left: &Summary, right: &Summary| get_key(left) > get_key(right);
+        self.runs[1..]
+            .iter()
+            .fold(self.runs[0], |slowest, run| if is_slower(run, slowest) { run } else { slowest })
     }
 
     pub fn is_emulator_bottleneck(&self) -> bool {

@@ -8,6 +8,7 @@
 mod bad_shares;
 mod chart;
 mod confidence;
+mod contention;
 mod export;
 mod files;
 mod format;

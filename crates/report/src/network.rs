@@ -1,6 +1,7 @@
 //! Names the network of a set of like runs.
 
 use crate::{
+    contention::find_steal_fraction,
     format::{format_count, format_number, format_range, replace_control_characters},
     results::{NetworkKind, NetworkSummary, Sourced, Summary},
 };
@@ -27,7 +28,7 @@ pub fn describe_network(runs: &[&Summary]) -> String {
         NetworkKind::Injected => {
             Some(INJECTED_TEXT.into()).filter(|_| !networks.is_empty() || description.is_none())
         }
-        _ if !networks.is_empty() => Some(describe_packets(&networks)),
+        _ if !networks.is_empty() => Some(describe_packets(&networks, get_external_name(runs))),
         _ => description.is_none().then(|| "Unknown MTU, congestion control and packet loss.".into()),
     };
     replace_control_characters(&Vec::from_iter(facts.as_deref().into_iter().chain(description)).join(" "))
@@ -43,7 +44,15 @@ fn describe_value<T>(
     })
 }
 
-fn describe_packets(networks: &[&NetworkSummary]) -> String {
+/// The harness does not create a network of the kind `Real`, so it cannot tell distance from emulated delay.
+fn get_external_name(runs: &[&Summary]) -> &'static str {
+    match runs.iter().any(|run| find_steal_fraction(run) > Some(0.0)) {
+        true => "Between virtual machines, whose delays may be emulated",
+        false => "Between the hosts, whose delays may be emulated",
+    }
+}
+
+fn describe_packets(networks: &[&NetworkSummary], external_name: &str) -> String {
     let format_percents = |get_percent: fn(&NetworkSummary) -> Option<f64>| {
         let percents = networks.iter().filter_map(|network| get_percent(network));
         format_range(percents, |percent| format_number((percent * 100.0).round() / 100.0)) + "%"
@@ -51,7 +60,7 @@ fn describe_packets(networks: &[&NetworkSummary]) -> String {
     let first = networks[0];
     let mut text = format!(
         "{}: {}, {}, {}.",
-        if first.kind == NetworkKind::Emulated { "Emulated packets" } else { "Real network" },
+        if first.kind == NetworkKind::Emulated { "Emulated packets" } else { external_name },
         describe_value("MTU", &first.mtu, |&mtu| format_count(mtu)),
         describe_value("TCP congestion control", &first.congestion_control, String::clone),
         describe_value("loss between regions", &first.loss_percent, |_| {

@@ -146,7 +146,7 @@ fn measured_network_replaces_the_declared_one_and_each_value_is_marked() {
     };
     assert_text(
         &run,
-        "Real network: MTU 1,500 (declared), TCP congestion control unknown, loss between regions 0.1% (declared).",
+        "Between the hosts, whose delays may be emulated: MTU 1,500 (declared), TCP congestion control unknown, loss between regions 0.1% (declared).",
     );
     for (mtu, algorithm) in [(60_000, "cubic"), (9000, "bbr")] {
         let counters =

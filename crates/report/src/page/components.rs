@@ -5,12 +5,16 @@ use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     chart::{Chart, Series},
-    format::{format_count, format_latency, get_mode_name},
-    group::Point,
+    contention::describe_contention,
+    format::{format_count, format_latency, format_number, get_mode_name},
+    group::{Point, convert_latency},
+    results::{Percentiles, Summary},
 };
 
 pub(super) const NEUTRAL_COLOR: &str = "#7d8590";
 pub(super) const TARGET_COLOR: &str = "#1a9850";
+pub(super) const NORMAL_COLOR: &str = "#2b7bd6";
+pub(super) const FAILURE_COLOR: &str = "#d6405c";
 
 /// A heading, its anchor and its content. A section without content is left out.
 pub(super) type Section = (&'static str, &'static str, Markup);
@@ -43,9 +47,9 @@ pub(super) fn render_document(title: &str, header: Markup, sections: &[Section])
 
 pub(super) fn get_mode_color(mode: CombineMode) -> &'static str {
     match mode {
-        CombineMode::Batch => "#2b7bd6",
+        CombineMode::Batch => NORMAL_COLOR,
         CombineMode::Individual => "#d97a00",
-        CombineMode::Serial => "#d6405c",
+        CombineMode::Serial => FAILURE_COLOR,
         CombineMode::NaiveRetry => "#9467d6",
     }
 }
@@ -55,9 +59,33 @@ pub(super) fn describe_point(point: &Point) -> Vec<String> {
     vec![get_mode_name(point.mode).into(), format_count(point.validators)]
 }
 
-/// Marks a p99 that rests on few rounds with a dagger.
+/// Marks a p99 from contended hosts with a double dagger, and one that rests on few rounds with a dagger.
 pub(super) fn format_p99(point: &Point, level: Level) -> String {
-    format_latency(point.latency_ms.get(level).p99) + if point.has_few_rounds() { " †" } else { "" }
+    format_latency(point.latency_ms.get(level).p99)
+        + if point.is_contended() { " ‡" } else { "" }
+        + if point.has_few_rounds() { " †" } else { "" }
+}
+
+pub(super) fn format_percentiles(latency: Percentiles) -> [String; 3] {
+    [latency.p50, latency.p99, latency.max].map(|latency_ms| format_latency(convert_latency(latency_ms)))
+}
+
+pub(super) fn format_time(time_s: Option<f64>, placeholder: &str) -> String {
+    time_s.map_or(placeholder.into(), |time_s| format_number(time_s) + " s")
+}
+
+/// Says that a section lacks runs, and which would fill it.
+pub(super) fn render_missing(text: &str) -> Markup {
+    html! { p.missing { strong { "Not measured. " } (text) } }
+}
+
+/// Renders nothing unless a host was contended in one of `runs`.
+pub(super) fn render_contention(runs: &[&Summary]) -> Markup {
+    html! {
+        @if let Some(text) = describe_contention(runs) {
+            p.note { "‡ A host was contended here (" (text) "), so these times include waits for its cores." }
+        }
+    }
 }
 
 /// Renders a table whose first column holds the rows' names, or nothing if there is no row. On a narrow screen,
@@ -73,7 +101,7 @@ pub(super) fn render_table(
             div.table tabindex="0" { table {
                 thead { tr { @for column in columns { th scope="col" { (column.as_ref()) } } } }
                 tbody { @for row in &rows { tr {
-                    th scope="row" { (row[0]) }
+                    th scope="row" data-label=(columns[0].as_ref()) { (row[0]) }
                     @for (cell, column) in row.iter().zip(columns).skip(1) {
                         td class=[is_alert(cell).then_some("alert")] data-label=(column.as_ref()) { (cell) }
                     }
@@ -104,10 +132,31 @@ pub(super) fn render_charts(charts: &[Chart]) -> Markup {
                     (chart.render_plot(360.0, 270.0))
                 }
             } } }
-            ul.legend { @for series in list_legend(charts) {
-                li { svg width="22" height="12" aria-hidden="true" { (series.render_key()) } (series.label) }
-            } }
+            (render_legend(charts))
         }
+    }
+}
+
+/// Renders `chart` across the page. Text scales with its `svg` element, so a narrow screen has its own.
+pub(super) fn render_wide_chart(chart: Chart) -> Markup {
+    html! {
+        figure.wide {
+            figcaption { (chart.title) }
+            @for (class, width) in [("plot for-wide", 900.0), ("plot for-narrow", 360.0)] {
+                svg class=(class) viewBox={ "0 0 " (width) " 270" } role="img" aria-label=(chart.title) {
+                    (chart.render_plot(width, 270.0))
+                }
+            }
+        }
+        (render_legend(&[chart]))
+    }
+}
+
+fn render_legend(charts: &[Chart]) -> Markup {
+    html! {
+        ul.legend { @for series in list_legend(charts) {
+            li { svg width="22" height="12" aria-hidden="true" { (series.render_key()) } (series.label) }
+        } }
     }
 }
 

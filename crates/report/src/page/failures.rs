@@ -4,12 +4,15 @@ use maud::{Markup, html};
 use tiercert_types::development::CombineMode;
 
 use super::{
-    components::{TARGET_COLOR, describe_point, get_mode_color, render_charts, render_table},
-    latency::{build_timeline, trace_rounds},
+    components::{
+        FAILURE_COLOR, NORMAL_COLOR, describe_point, get_mode_color, render_charts, render_contention,
+        render_missing, render_table, render_wide_chart,
+    },
+    latency::{build_timeline, get_full_ms, trace_rounds},
 };
 use crate::{
     bad_shares::{Comparison, Sample, Source},
-    chart::{Chart, Series, Stroke},
+    chart::{Chart, Origin, Series, Stroke},
     format::{
         format_count, format_latency, format_machine_count, format_number, format_percent, format_ratio,
         get_mode_name,
@@ -33,7 +36,7 @@ fn format_timeouts(point: &Point) -> String {
 /// Returns the longest time that a round took to become full, in time or not.
 fn find_slowest_ms(point: &Point) -> Option<f64> {
     let rounds = point.runs.iter().flat_map(|run| &run.round_rows);
-    rounds.filter_map(|round| round.latency_ms.full.or(round.late_full_ms)).reduce(f64::max)
+    rounds.filter_map(get_full_ms).reduce(f64::max)
 }
 
 /// Shows the `serial` runs with the longest lag for which the same setup has a cure.
@@ -47,13 +50,16 @@ pub fn render_backlog(groups: &[Group]) -> Markup {
         })
     });
     let Some((_, group, failure, cure)) = candidates.max_by(|left, right| left.0.total_cmp(&right.0)) else {
-        return html! {};
+        return render_missing(
+            "No setup has a run in serial mode and one in batch or individual mode, at one size.",
+        );
     };
-    let series = [failure, cure].map(|point| {
-        let rounds = trace_rounds(point, |round| round.latency_ms.full.or(round.late_full_ms));
+    let runs = [failure, cure].map(Point::find_slowest_run);
+    let series = runs.map(|run| {
+        let rounds = trace_rounds(run, &run.round_rows, get_full_ms);
         Series::new(
-            get_series_label(point.mode, failure.mode),
-            get_mode_color(point.mode),
+            get_series_label(run.mode, failure.mode),
+            get_mode_color(run.mode),
             Stroke::Primary,
             rounds,
         )
@@ -80,8 +86,9 @@ pub fn render_backlog(groups: &[Group]) -> Markup {
             "the time between blocks, each block waits for all earlier ones. The cure divides the shares among "
             "many validators, and holds back new blocks if they ever lag."
         }
-        (render_charts(&[build_timeline(title, series.into(), failure.runs[0].layout.deadline_ms)]))
+        (render_wide_chart(build_timeline(title, series.into(), &runs)))
         (render_table(&["Mode", "Longest wait seen", "Most blocks waiting", "Timeouts"], rows))
+        (render_contention(&[&failure.runs[..], &cure.runs].concat()))
     }
 }
 
@@ -152,7 +159,7 @@ fn describe_cost_growth(comparison: &Comparison) -> Option<String> {
 fn render_comparison(comparison: &Comparison) -> Markup {
     let sources = [Source::Changing, Source::Fixed].into_iter();
     let mut charts = Vec::from_iter(sources.filter_map(|source| build_cost_chart(comparison, source)));
-    Chart::share_y_axis(&mut charts);
+    Chart::share_axes(&mut charts, Origin::Zero);
     let describe_row = |sample: &Sample| {
         let (point, cost_ms) = (sample.point, get_cost_ms(sample));
         let growth = format_ratio(cost_ms, comparison.find_clean_cost_ms(point.mode).unwrap_or(0.0));
@@ -189,12 +196,17 @@ fn render_comparison(comparison: &Comparison) -> Markup {
         details {
             summary { "Costs and rejections" } (render_table(&columns, comparison.0.iter().map(describe_row)))
         }
+        (render_contention(&Vec::from_iter(comparison.0.iter().flat_map(|sample| sample.point.runs.clone()))))
     }
 }
 
 pub fn render_bad_shares(comparisons: &[Comparison]) -> Markup {
     html! {
-        @if let Some(conclusion) = comparisons.iter().rev().find_map(describe_cost_growth) { p.conclusion { (conclusion) } }
+        @if let Some(conclusion) = comparisons.iter().rev().find_map(describe_cost_growth) {
+            p.conclusion { (conclusion) }
+        } @else {
+            (render_missing("No like runs compare naive_retry mode and batch mode, with and without bad shares."))
+        }
         @if !comparisons.is_empty() {
             p {
                 "Signature shares are cheapest to check in a batch, which one bad share spoils. In naive_retry "
@@ -205,6 +217,21 @@ pub fn render_bad_shares(comparisons: &[Comparison]) -> Markup {
         }
         @for comparison in comparisons { (render_comparison(comparison)) }
     }
+}
+
+pub fn render_dropped_timeouts(groups: &[Group]) -> Markup {
+    let mut points = groups.iter().flat_map(|group| &group.points);
+    html! {
+        @if points.all(|point| find_misleading_p99_ms(point).is_none()) {
+            (render_missing("No run has both completed rounds and a p99 that is a timeout."))
+        }
+        (render_timeouts(groups))
+    }
+}
+
+/// Returns the p99 without timeouts, if the true one is a timeout.
+fn find_misleading_p99_ms(point: &Point) -> Option<f64> {
+    point.latency_ms.full.p99_without_timeouts.filter(|_| point.latency_ms.full.p99.is_infinite())
 }
 
 /// Lists the points with timeouts, and charts the one whose p99 would look best without them.
@@ -229,20 +256,20 @@ pub fn render_timeouts(groups: &[Group]) -> Markup {
         "Cure: p99 of all rounds",
         "Timeouts",
     ];
-    let examples = points.iter().filter(|(_, point)| point.latency_ms.full.p99.is_infinite());
-    let examples = examples
-        .filter_map(|&(group, point)| Some((point.latency_ms.full.p99_without_timeouts?, group, point)));
+    let examples =
+        points.iter().filter_map(|&(group, point)| Some((find_misleading_p99_ms(point)?, group, point)));
     let example = examples.min_by(|left, right| left.0.total_cmp(&right.0));
     let chart = example.map(|(misleading_ms, group, point)| {
-        let rounds = trace_rounds(point, |round| round.latency_ms.full);
+        let run = point.find_slowest_run();
+        let rounds = trace_rounds(run, &run.round_rows, |round| round.latency_ms.full);
         let level =
             [rounds.first(), rounds.last()].into_iter().flatten().map(|&(time_s, _)| (time_s, misleading_ms));
         let series = vec![
-            Series::new("failure: the p99 without timeouts", TARGET_COLOR, Stroke::Reference, level),
-            Series::new("cure: every scheduled round", get_mode_color(point.mode), Stroke::Primary, rounds),
+            Series::new("failure: the p99 without timeouts", FAILURE_COLOR, Stroke::Reference, level),
+            Series::new("cure: every scheduled round", NORMAL_COLOR, Stroke::Primary, rounds),
         ];
         let title = format!("{} validators, setup {}", describe_point(point).join(", "), group.number);
-        Chart::new(title, "seconds after the warm-up", "ms after the slot", series)
+        render_wide_chart(Chart::new(title, "seconds after the warm-up", "ms after the slot", series))
     });
     html! {
         @if let Some((misleading_ms, _, point)) = example {
@@ -257,7 +284,8 @@ pub fn render_timeouts(groups: &[Group]) -> Markup {
                 "Every other p99 on this page does that."
             }
         }
-        (render_charts(chart.as_slice()))
+        (chart.unwrap_or_default())
         (render_table(&columns, rows))
+        @if let Some((.., point)) = example { (render_contention(&point.runs)) }
     }
 }

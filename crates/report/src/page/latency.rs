@@ -1,19 +1,20 @@
 //! Latency over time, by stage and for transactions, and the effect of timeouts on the p99.
 
-use std::collections::BTreeMap;
-
 use maud::{Markup, html};
 
-use super::components::{NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table};
+use super::components::{
+    NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table, render_wide_chart,
+};
 use crate::{
-    chart::{Chart, Series, Stroke},
+    chart::{Chart, Origin, Series, Stroke},
+    contention::is_contended,
     format::{format_count, format_latency, get_mode_name},
     group::{Group, Point, compute_median, convert_latency},
     results::{Percentiles, Round, Stage, Summary},
 };
 
-/// A timeline with more rounds shows the slowest of each run of consecutive rounds.
-const MAX_TIMELINE_POINTS: usize = 240;
+/// A timeline with more rounds shows the slowest of each sequence of rounds, which bounds the size of the page.
+const MAX_TIMELINE_POINTS: usize = 2400;
 /// The name in `summary.json`, the label and the color of each stage.
 const STAGES: [(&str, &str, &str); 8] = [
     ("received", "Proposal arrives", "#9dc3ec"),
@@ -26,21 +27,32 @@ const STAGES: [(&str, &str, &str); 8] = [
     ("saved", "Store quorum", "#4daf7c"),
 ];
 
-/// Returns the slowest of the rounds at each time, over all repeats.
-pub fn trace_rounds(point: &Point, get_latency_ms: impl Fn(&Round) -> Option<f64>) -> Vec<(f64, f64)> {
-    let bucket_size =
-        (point.find_maximum(|run| run.round_rows.len() as f64) as usize).div_ceil(MAX_TIMELINE_POINTS);
-    let mut buckets = BTreeMap::new();
-    for (index, round) in point.runs.iter().flat_map(|run| run.round_rows.iter().enumerate()) {
-        let (_, slowest_ms) = buckets.entry(index / bucket_size).or_insert((round.time_s, 0.0));
-        *slowest_ms = convert_latency(get_latency_ms(round)).max(*slowest_ms);
-    }
-    buckets.into_values().collect()
+/// Returns the time and the latency of each of `rounds`, which are part of `run`. In a long run, a point is the
+/// slowest of [`count_rounds_per_point`] consecutive ones.
+pub fn trace_rounds(
+    run: &Summary,
+    rounds: &[Round],
+    get_latency_ms: impl Fn(&Round) -> Option<f64>,
+) -> Vec<(f64, f64)> {
+    let trace_chunk = |rounds: &[Round]| {
+        let latencies = rounds.iter().map(|round| convert_latency(get_latency_ms(round)));
+        (rounds[0].time_s, latencies.fold(f64::NEG_INFINITY, f64::max))
+    };
+    rounds.chunks(count_rounds_per_point(run)).map(trace_chunk).collect()
 }
 
-/// Adds the deadline to `series` if a round passed it.
-pub fn build_timeline(title: String, mut series: Vec<Series>, deadline_ms: u64) -> Chart {
-    let deadline_ms = deadline_ms as f64;
+fn count_rounds_per_point(run: &Summary) -> usize {
+    run.round_rows.len().div_ceil(MAX_TIMELINE_POINTS).max(1)
+}
+
+/// Returns the time to the full certificate, also if that came after the deadline.
+pub fn get_full_ms(round: &Round) -> Option<f64> {
+    round.latency_ms.full.or(round.late_full_ms)
+}
+
+/// Charts `series`, which trace `runs`. It adds the deadline if a round passed it.
+pub fn build_timeline(mut title: String, mut series: Vec<Series>, runs: &[&Summary]) -> Chart {
+    let deadline_ms = runs[0].layout.deadline_ms as f64;
     if series.iter().flat_map(Series::iter_values).any(|latency_ms| latency_ms > deadline_ms) {
         let end_s = series.iter().flat_map(|series| &series.points).map(|point| point.0).fold(0.0, f64::max);
         series.push(Series::new(
@@ -50,29 +62,42 @@ pub fn build_timeline(title: String, mut series: Vec<Series>, deadline_ms: u64) 
             [(0.0, deadline_ms), (end_s, deadline_ms)],
         ));
     }
+    if let Some(round_count @ 2..) = runs.iter().map(|run| count_rounds_per_point(run)).max() {
+        title += &format!(" (a point is the slowest of up to {round_count} rounds)");
+    }
     Chart::new(title, "seconds after the warm-up", "ms after the slot", series)
 }
 
+/// Charts the slowest repeat of each mode at each of `sizes`. A baseline would flatten the lines of the other modes,
+/// so it appears only without them.
 pub fn list_timelines(group: &Group, sizes: &[usize]) -> Vec<Chart> {
     let build_chart = |&size: &usize| {
-        let series = group.points.iter().filter(|point| point.validators == size).map(|point| {
-            let rounds = trace_rounds(point, |round| round.latency_ms.full.or(round.late_full_ms));
-            Series::new(get_mode_name(point.mode), get_mode_color(point.mode), Stroke::Primary, rounds)
+        let mut points = Vec::from_iter(group.points.iter().filter(|point| point.validators == size));
+        if points.iter().any(|point| !point.mode.is_baseline()) {
+            points.retain(|point| !point.mode.is_baseline());
+        }
+        let runs = Vec::from_iter(points.iter().map(|point| point.find_slowest_run()));
+        let series = runs.iter().map(|run| {
+            let rounds = trace_rounds(run, &run.round_rows, get_full_ms);
+            Series::new(get_mode_name(run.mode), get_mode_color(run.mode), Stroke::Primary, rounds)
         });
-        let title = format!("{} validators, setup {}", format_count(size), group.number);
-        build_timeline(title, series.collect(), group.get_first_run().layout.deadline_ms)
+        let mark = if runs.iter().any(|run| is_contended(run)) { " ‡" } else { "" };
+        let title = format!("{} validators, setup {}{mark}", format_count(size), group.number);
+        build_timeline(title, series.collect(), &runs)
     };
-    sizes.iter().map(build_chart).collect()
+    let mut charts = Vec::from_iter(sizes.iter().map(build_chart));
+    Chart::share_axes(&mut charts, Origin::Zero);
+    charts
 }
 
 pub fn render_timelines(group: &Group, sizes: &[usize]) -> Markup {
     html! {
         p {
-            "The time to finality for each round, in the slowest repeat. A flat line keeps up with the blocks, "
-            "and a rising one falls further behind with each. A round above the deadline counts as a timeout, "
-            "and a cross is a round that was still not final when the run ended."
+            "The time to finality for each round, in the repeat with the highest p99. A flat line keeps up with "
+            "the blocks, and a rising one falls further behind with each. A round above the deadline counts as "
+            "a timeout, and a cross is a round that was still not final when the run ended."
         }
-        (render_charts(&list_timelines(group, sizes)))
+        @for chart in list_timelines(group, sizes) { (render_wide_chart(chart)) }
     }
 }
 
@@ -167,7 +192,7 @@ pub fn render_transactions(group: &Group) -> Markup {
         Chart::new(title, "validators", "ms after submission", series.collect())
     };
     let mut charts = [build_chart("p50", |times| times.p50), build_chart("p99", |times| times.p99)];
-    Chart::share_y_axis(&mut charts);
+    Chart::share_axes(&mut charts, Origin::Zero);
     let columns = ["Mode", "Validators", "p50", "p99", "Scheduled", "Completed", "Refused", "Timed out"];
     let table = render_table(&columns, group.points.iter().map(describe_row));
     html! {

@@ -6,6 +6,7 @@ use serde_json::Value;
 use super::components::{describe_point, render_table};
 use crate::{
     confidence::MIN_ROUND_COUNT,
+    contention::find_cpu_utilization,
     format::{
         format_count, format_latency, format_machine_count, format_number, format_percent, format_range,
         get_mode_name,
@@ -48,7 +49,7 @@ fn describe_delays(run: &Summary) -> String {
         match get_network_kind(run) {
             NetworkKind::Injected => "injected by the validators",
             NetworkKind::Emulated => "applied to each packet by the emulator",
-            NetworkKind::Real => "applied by the network, as the scenario states them",
+            NetworkKind::Real => "as the scenario states them, left to the network",
         },
         if layout.links.is_empty() { "none".into() } else { Vec::from_iter(links).join(", ") },
         layout.local_delay_ms.map_or("not set".into(), format_latency),
@@ -144,8 +145,7 @@ fn describe_growth(group: &Group, curve: &[Point]) -> Option<Vec<String>> {
 
 pub fn render_waits(group: &Group) -> Markup {
     let describe_row = |point: &Point| {
-        let utilization =
-            point.find_maximum(|run| run.hosts.iter().map(|host| host.cpu_utilization).fold(0.0, f64::max));
+        let utilization = point.find_maximum(find_cpu_utilization);
         let density = point
             .find_maximum(|run| run.hosts.iter().map(|host| host.validator_count as f64).fold(0.0, f64::max));
         let [core_ms, disk_ms] = estimate_queueing_ms(point);

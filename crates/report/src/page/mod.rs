@@ -8,10 +8,11 @@ mod latency;
 mod method;
 mod quorum;
 mod run;
+mod run_list;
+mod transitions;
 mod verdict;
 
 use maud::{Markup, html};
-use tiercert_types::Level;
 
 use self::components::{render_charts, render_document};
 use crate::{
@@ -28,24 +29,31 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
     let sizes = group.select_sizes(criteria.current_validators);
     let all_points = Vec::from_iter(groups.iter().flat_map(|group| &group.points));
     let header = html! {
-        (verdict::render_verdict(group, verdict))
+        (verdict::render_verdict(groups, failures, verdict))
         (verdict::render_problems(&all_points, failures))
     };
     let sections = [
-        ("Finality against validator count", "finality", finality::render_finality(group, criteria)),
+        (
+            "Finality against validator count",
+            "finality",
+            html! { (finality::render_missing_modes(group)) (finality::render_finality(group, criteria)) },
+        ),
+        ("The doubling itself", "changes", transitions::render_all_changes(groups)),
         ("Payment latency", "transactions", latency::render_transactions(group)),
         ("What doubling costs", "cost", cost::render_usage(group, &sizes)),
-        ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
+        ("The loss of a region", "region-loss", transitions::render_all_region_losses(groups)),
+        ("Which regions can be lost", "quorum", quorum::render_quorum(group, &sizes)),
         ("Failure and cure: the combiner's backlog", "backlog", failures::render_backlog(groups)),
         (
             "Failure and cure: bad shares",
             "bad-shares",
             failures::render_bad_shares(&find_comparisons(groups)),
         ),
-        ("Failure and cure: dropped timeouts", "timeouts", failures::render_timeouts(groups)),
+        ("Failure and cure: dropped timeouts", "timeouts", failures::render_dropped_timeouts(groups)),
         ("Latency over time", "time", latency::render_timelines(group, &sizes)),
         ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
         ("Other setups", "setups", render_other_groups(&groups[1..], criteria)),
+        ("Every run", "runs", run_list::render_run_list(groups, failures)),
         ("Method", "method", html! { (method::render_method(group)) (method::render_queueing(groups)) }),
     ];
     render_document(&verdict.format_question(), header, &sections)
@@ -54,7 +62,7 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
 fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
     let mut curves = Vec::new();
     for group in groups.iter().filter(|group| group.list_sizes().len() > 1) {
-        let mut chart = finality::build_chart(group, Level::Full, criteria);
+        let mut chart = finality::build_overview(group, criteria);
         chart.title = format!("Full certificate, setup {}: {}", group.number, group.get_label());
         curves.push(chart);
     }
@@ -88,7 +96,7 @@ fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
                 (latency::render_stages(group, &sizes))
                 (latency::render_transactions(group))
                 h3 { "Resources" } (cost::render_usage(group, &sizes))
-                h3 { "Losing a region" } (quorum::render_quorum(group, &sizes))
+                h3 { "Which regions can be lost" } (quorum::render_quorum(group, &sizes))
                 h3 { "Method" } (method::render_method(group)) (method::render_waits(group))
             }
         }

@@ -6,12 +6,11 @@ use super::components::render_table;
 use crate::{
     format::{format_count, format_percent},
     group::Group,
+    phases::OFFLINE_KINDS,
     results::Summary,
 };
 
 const MAX_REGION_COUNT: usize = 32;
-/// The kinds of fault that halt a process. They draw among the running validators, so their targets are distinct.
-const OFFLINE_KINDS: [&str; 6] = ["kill", "stop", "pause", "wipe_disk", "rollback_disk", "damage_disk"];
 
 /// Returns how many validators outside a region of `region_size` are online, if the offline ones are spread evenly.
 fn count_remaining(run: &Summary, region_size: usize) -> usize {
@@ -88,8 +87,9 @@ pub fn render_quorum(group: &Group, sizes: &[usize]) -> Markup {
     html! {
         p.conclusion { (describe_region_loss(run)) }
         p {
-            "A block needs the votes of a quorum, which is more than two thirds of the validators. Without one, "
-            "payments wait until enough validators return, and nothing final is lost."
+            "This section is arithmetic on the sizes of the regions, not a measurement. A block needs the votes of "
+            "a quorum, which is more than two thirds of the validators. Without one, payments are refused until "
+            "enough validators return, and nothing final is lost."
             @if run.layout.regions.len() <= 3 {
                 " The largest of three regions or fewer holds at least a third, so doubling does not change this."
             }

@@ -6,20 +6,21 @@ use maud::{Markup, html};
 use tiercert_types::Level;
 
 use super::{
-    components::{format_p99, render_charts, render_document, render_table, render_tile},
-    cost, failures, finality, latency, method, quorum, verdict,
+    components::{
+        format_p99, format_percentiles, format_time, render_charts, render_contention, render_document,
+        render_table, render_tile,
+    },
+    cost, failures, finality, latency, method, quorum, transitions, verdict,
 };
 use crate::{
-    chart::{Chart, Series, Stroke},
+    chart::{Chart, Origin, Series, Stroke},
     confidence::MIN_ROUND_COUNT,
-    format::{format_count, format_latency, format_number, get_mode_name},
+    format::{format_count, format_latency, get_mode_name},
     group::{Point, group_runs},
-    phases::list_phases,
-    results::{Percentiles, Round, Summary},
+    results::Summary,
 };
 
 const LEVEL_COLORS: [&str; 3] = ["#2b7bd6", "#d97a00", "#1a9850"];
-const CHANGE_COLOR: &str = "#d6405c";
 
 pub fn render_run(run: &Summary) -> String {
     let groups = group_runs(slice::from_ref(run));
@@ -37,6 +38,7 @@ pub fn render_run(run: &Summary) -> String {
         @if point.has_few_rounds() {
             p.note { "† " (round_count) " rounds are too few for a reliable p99, which needs " (MIN_ROUND_COUNT) "." }
         }
+        (render_contention(&point.runs))
         @if point.is_saturated() {
             p {
                 strong { "A host was saturated" } ", so these latencies mostly measure queueing for its "
@@ -49,7 +51,8 @@ pub fn render_run(run: &Summary) -> String {
     };
     let sections = [
         ("Finality", "finality", render_levels(point)),
-        ("Changes of the validator set", "changes", render_changes(run)),
+        ("Changes of the validator set", "changes", transitions::render_changes(run)),
+        ("The loss of a region", "region-loss", transitions::render_region_loss(run)),
         ("Subscribers", "subscribers", render_subscribers(run)),
         ("Faults and limits", "faults", render_faults(run)),
         ("Where the time goes", "stages", latency::render_stages(group, &sizes)),
@@ -57,7 +60,7 @@ pub fn render_run(run: &Summary) -> String {
         ("Results of the application", "results", render_executions(run)),
         ("What dropping timeouts would hide", "timeouts", failures::render_timeouts(&groups)),
         ("Resources", "cost", cost::render_usage(group, &sizes)),
-        ("Losing a region", "quorum", quorum::render_quorum(group, &sizes)),
+        ("Which regions can be lost", "quorum", quorum::render_quorum(group, &sizes)),
         ("Method", "method", html! { (method::render_method(group)) (method::render_queueing(&groups)) }),
     ];
     let title = format!(
@@ -72,14 +75,14 @@ pub fn render_run(run: &Summary) -> String {
 fn render_levels(point: &Point) -> Markup {
     let run = point.runs[0];
     let charts = Level::ALL.into_iter().zip(LEVEL_COLORS).map(|(level, color)| {
-        let rounds = latency::trace_rounds(point, |round| {
+        let rounds = latency::trace_rounds(run, &run.round_rows, |round| {
             round.latency_ms.get(level).or(round.late_full_ms.filter(|_| level == Level::Full))
         });
         let series = vec![Series::new("", color, Stroke::Primary, rounds)];
-        latency::build_timeline(finality::get_level_title(level).into(), series, run.layout.deadline_ms)
+        latency::build_timeline(finality::get_level_title(level).into(), series, &[run])
     });
     let mut charts = Vec::from_iter(charts);
-    Chart::share_y_axis(&mut charts);
+    Chart::share_axes(&mut charts, Origin::Zero);
     let rows = Level::ALL.map(|level| {
         let latency = point.latency_ms.get(level);
         let latencies = [latency.p50, latency.p99, latency.max].map(format_latency);
@@ -96,64 +99,12 @@ fn render_levels(point: &Point) -> Markup {
     }
 }
 
-fn render_changes(run: &Summary) -> Markup {
-    let phases = list_phases(run);
-    if phases.is_empty() {
-        return html! {};
-    }
-    let trace_round =
-        |round: &Round| (round.time_s, round.latency_ms.full.or(round.late_full_ms).unwrap_or(f64::INFINITY));
-    let series = phases.iter().enumerate().map(|(index, phase)| {
-        let is_first_of_kind = phases[..index].iter().all(|other| other.is_change != phase.is_change);
-        let (label, color) = if phase.is_change {
-            ("during a change", CHANGE_COLOR)
-        } else {
-            ("before and after", LEVEL_COLORS[0])
-        };
-        Series::new(
-            if is_first_of_kind { label } else { "" },
-            color,
-            Stroke::Primary,
-            phase.rounds.iter().map(trace_round),
-        )
-    });
-    let chart =
-        latency::build_timeline("Each round at level full".into(), series.collect(), run.layout.deadline_ms);
-    let phase_rows = phases.iter().map(|phase| {
-        let latencies = format_percentiles(phase.compute_full_latency_ms());
-        let counts =
-            [phase.rounds.len(), phase.count_timeouts(), phase.count_missed_slots()].map(format_count);
-        [vec![phase.label.clone()], counts.into(), latencies.into()].concat()
-    });
-    let epoch_rows = run.epochs.iter().skip(1).map(|epoch| {
-        let counts = [epoch.epoch, epoch.validators as u64, epoch.first_height].map(format_count);
-        let times =
-            [epoch.approval_time_s, epoch.activation_s].map(|time_s| format_time(time_s, "not observed"));
-        [&counts[..], &times].concat()
-    });
-    html! {
-        p { "A change lasts from the submission of its approvals to the first block of its epoch." }
-        (render_charts(&[chart]))
-        (render_table(&["Phase", "Rounds", "Timeouts", "Missed slots", "p50", "p99", "Slowest"], phase_rows))
-        (render_table(&["Epoch", "Validators", "First height", "Approvals at", "Activation"], epoch_rows))
-    }
-}
-
 fn render_executions(run: &Summary) -> Markup {
     let rows = run.executions.map(|own| {
         let counts = [run.transactions.scheduled, own.succeeded, own.failed].map(format_count);
         [counts, format_percentiles(own.latency_ms)].concat()
     });
     render_table(&["Transactions", "Succeeded", "Failed", "p50 to the proof", "p99", "Slowest"], rows)
-}
-
-fn format_percentiles(latency: Percentiles) -> [String; 3] {
-    [latency.p50, latency.p99, latency.max]
-        .map(|latency_ms| format_latency(latency_ms.unwrap_or(f64::INFINITY)))
-}
-
-fn format_time(time_s: Option<f64>, placeholder: &str) -> String {
-    time_s.map_or(placeholder.into(), |time_s| format_number(time_s) + " s")
 }
 
 fn render_subscribers(run: &Summary) -> Markup {
@@ -183,18 +134,9 @@ fn render_faults(run: &Summary) -> Markup {
         ];
         times.map(|(time_s, absent)| format_time(time_s, absent)).into()
     });
-    let limits = run.expectations.iter().map(|limit| {
-        let measured = limit.measured.map_or("timeout".into(), format_number);
-        vec![
-            limit.key.clone(),
-            format_number(limit.limit),
-            measured,
-            if limit.is_met { "met" } else { "missed" }.into(),
-        ]
-    });
     html! {
         (render_table(&["Fault", "Validators", "From", "Until", "Catch-up"], faults))
         (render_table(&["No quorum from", "Until", "Refusals after", "Finality after healing"], outages))
-        (render_table(&["Limit", "Allowed", "Measured", "Result"], limits))
+        (transitions::render_limits(run))
     }
 }

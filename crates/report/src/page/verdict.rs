@@ -6,18 +6,22 @@ use tiercert_types::Level;
 use super::{
     components::{format_p99, render_tile},
     quorum::describe_region_loss,
+    run_list::describe_runs,
+    transitions::describe_changes,
 };
 use crate::{
-    Failure, Verdict,
+    Criteria, Failure, Verdict,
     confidence::{MIN_ROUND_COUNT, compute_rate_bound},
     format::{format_count, format_latency, format_number, format_range, get_mode_name},
-    group::{Group, Point},
+    group::{Group, Point, convert_latency},
+    results::Summary,
     verdict::REQUIRED_MODES,
 };
 
 const MAX_LISTED_PROBLEMS: usize = 20;
 
-pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
+pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict) -> Markup {
+    let group = &groups[0];
     let sizes = group.select_sizes(verdict.criteria.current_validators);
     let doubled_size = verdict.criteria.get_doubled_size();
     let size = if group.list_sizes().contains(&doubled_size) { doubled_size } else { sizes[sizes.len() - 1] };
@@ -46,10 +50,33 @@ pub fn render_verdict(group: &Group, verdict: &Verdict) -> Markup {
             @if !points.is_empty() {
                 dt { "How sure" } dd id="confidence" { (describe_confidence(&points, verdict.criteria.target_p99_ms)) }
             }
+            dt { "Getting there" } dd { (render_procedure(groups, verdict.criteria)) }
             @if let Some(run) = group.iter_runs().find(|run| run.validators == size) {
                 dt { "Losing a region" } dd { a href="#quorum" { (describe_region_loss(run)) } }
             }
+            dt { "Runs" } dd { (describe_runs(groups, failures)) " " a href="#runs" { "All are listed" } "." }
             dt { "Measured" } dd { "Setup 1: " (verdict.setup) ", with " (verdict.build) "." }
+        }
+    }
+}
+
+/// Says what the doubling takes, and how the slowest one that was measured went.
+fn render_procedure(groups: &[Group], criteria: Criteria) -> Markup {
+    let is_doubling = |run: &&Summary| {
+        let is_doubled = run.epochs.iter().any(|epoch| epoch.validators == criteria.get_doubled_size());
+        run.validators == criteria.current_validators && (is_doubled || run.pending_change_time_s.is_some())
+    };
+    let get_key =
+        |run: &&Summary| (run.pending_change_time_s.is_some(), convert_latency(run.latency_ms.full.max));
+    let doublings = groups.iter().flat_map(Group::iter_runs).filter(is_doubling);
+    let slowest = doublings.reduce(|left, right| if get_key(&right) > get_key(&left) { right } else { left });
+    html! {
+        @if let Some(outcome) = slowest.and_then(describe_changes) {
+            "Over two thirds of the operators must approve the new set. " a href="#changes" { (outcome) }
+        } @else if groups[0].get_first_run().epochs.is_empty() {
+            "The measured version cannot change its validator set, so doubling it takes a new chain."
+        } @else {
+            "Over two thirds of the operators must approve the new set. No run measured that change at this size."
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Reports built from synthetic runs, through the files that `bench report` reads.
 
+mod publication;
 mod sections;
 mod support;
+mod transitions;
 
 use std::{fs, os::unix::fs::symlink, path::Path};
 
@@ -20,6 +22,7 @@ use tiercert_types::{
     Hash,
     development::CombineMode::{self, Batch, Individual, NaiveRetry, Serial},
 };
+use transitions::{create_doubling_run, create_region_loss_run};
 
 const CRITERIA: Criteria = Criteria { current_validators: 500, target_p99_ms: 1000.0 };
 const MARKUP_NAME: &str = "=1+1,\"<script>alert(1)</script>\u{1}&";
@@ -437,7 +440,7 @@ fn a_sweep_shows_the_lag_the_misleading_p99_the_queueing_and_the_quorum_margin()
     ] {
         report.assert_page_contains(expected_text);
     }
-    assert!(!report.read_file("report.html").contains("bad-shares"));
+    report.assert_page_contains("bad shares</h2><p class=\"missing\">");
 }
 
 #[test]
@@ -467,12 +470,19 @@ fn bad_share_costs_are_compared_with_a_clean_run() {
 #[ignore = "writes the pages for the browser test, which .ci/report runs"]
 fn a_report_with_every_section_is_written_for_the_browser_test() {
     let directory = std::env::var("TIERCERT_REPORT_DIRECTORY").expect("TIERCERT_REPORT_DIRECTORY is set");
-    let distributed = [500, 1000].map(|size| distribute_run(create_run(size, Batch, 1, 3000, |_| 380.0), 24));
+    let mut distributed =
+        [500, 1000].map(|size| distribute_run(create_run(size, Batch, 1, 3000, |_| 380.0), 24));
+    distributed[1].hosts[3].steal_fraction = Some(0.43);
     let renamed = rename_run(create_steady_run(Serial, 20_000.0), MARKUP_NAME);
     write_runs(
         directory.as_ref(),
         &[
-            vec![renamed, create_run(25, Batch, 1, 16, |_| 340.0)],
+            vec![
+                renamed,
+                create_run(25, Batch, 1, 16, |_| 340.0),
+                create_doubling_run(),
+                create_region_loss_run(),
+            ],
             create_sweep(3, 240),
             create_bad_share_runs(),
             distributed.into(),
@@ -528,21 +538,6 @@ fn stages_that_end_after_the_clients_verified_every_block_are_left_out() {
     run.stages.last_mut().unwrap().since_slot_ms.p50 = Some(3928.0);
     let page = Report::build(&[run]).read_file("report.html");
     assert!(!page.contains("Store quorum") && !page.contains("3,928"));
-}
-
-#[test]
-fn the_shipped_report_is_what_the_shipped_runs_yield() {
-    let (shipped, output) =
-        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/results"), tempdir().unwrap());
-    write_report(output.path(), &RunSet::read(&[shipped.join("runs")]).unwrap(), CRITERIA).unwrap();
-    for name in ["report.html", "finality.svg"] {
-        let [expected, actual] =
-            [output.path(), &shipped].map(|directory| fs::read(directory.join(name)).unwrap());
-        assert!(
-            expected == actual,
-            "docs/results/{name} differs from the output of `bench report docs/results/runs`"
-        );
-    }
 }
 
 #[test]

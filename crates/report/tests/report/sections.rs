@@ -53,12 +53,12 @@ fn p99_of_few_rounds_is_marked_and_left_off_the_line() {
 }
 
 #[test]
-fn costs_are_compared_only_between_runs_of_equal_length() {
+fn costs_are_compared_only_between_runs_of_similar_length() {
     let mut runs = [(500, 600), (1000, 100), (1000, 600)]
         .map(|(size, round_count)| create_run(size, Batch, 1, round_count, |_| 400.0));
     runs.iter_mut().zip([10.0, 99.0, 21.0]).for_each(|(run, cores)| run.resources.cpu_cores = cores);
     Report::build(&runs).assert_page_contains("the whole cluster needs 2.10× the CPU");
-    Report::build(&runs[..2]).assert_page_contains("No mode has runs of equal length at 500 and 1,000");
+    Report::build(&runs[..2]).assert_page_contains("No mode has runs of similar length at 500 and 1,000");
 }
 
 #[test]
@@ -67,9 +67,9 @@ fn backlog_is_shown_only_beside_a_cure_from_the_same_machines() {
         [(Serial, 5000.0), (Batch, 400.0)].map(|(mode, full_ms)| create_steady_run(mode, full_ms));
     Report::build(&[failure.clone(), cure.clone()])
         .assert_page_contains("wait up to 5,000 ms for finality, against 400 ms");
-    assert!(
-        !Report::build(&[failure, distribute_run(cure, 3)]).read_file("report.html").contains("id=\"backlog")
-    );
+    let report = Report::build(&[failure, distribute_run(cure, 3)]);
+    report.assert_page_contains("backlog</h2><p class=\"missing\">");
+    assert!(!report.read_file("report.html").contains("failure: serial"));
 }
 
 #[test]
@@ -125,4 +125,55 @@ fn fault_counts_as_offline_by_its_planned_start() {
         let page = Report::build(&[run]).read_file("report.html");
         assert_eq!(page.contains("2% of the validators offline"), is_offline, "{faults} at {start_s:?}");
     }
+}
+
+#[test]
+fn costs_name_the_busiest_validator_and_each_mode_that_they_omit() {
+    let mut runs = [(Batch, 500, 300), (Batch, 1000, 334), (Individual, 500, 300), (Individual, 1000, 600)]
+        .map(|(mode, size, round_count)| create_run(size, mode, 1, round_count, |_| 400.0));
+    runs[1].resources.per_validator.sent_mbit_s.max *= 2.0;
+    let report = Report::build(&runs);
+    report.assert_page_contains("The busiest needs 1.00× the CPU and 2.00× the bandwidth");
+    report.assert_page_contains("300 to 334 rounds in batch mode");
+    report.assert_page_contains("The table omits individual mode");
+}
+
+#[test]
+fn contended_runs_are_marked_and_stay_in_the_figures() {
+    let mut runs =
+        [(10, 333.0), (100, 444.0), (500, 555.0)].map(|(size, ms)| create_run(size, Batch, 1, 300, |_| ms));
+    runs[0].hosts[0].steal_fraction = Some(0.1);
+    runs[1].hosts[0].steal_fraction = Some(0.43);
+    runs[2].resources.host_saturated = true;
+    let report = Report::build(&runs);
+    for expected_text in [
+        "<td>444 ms ‡</td>",
+        "<td>555 ms ‡</td>",
+        "<td>43% steal time</td>",
+        "<td>saturated</td>",
+        "hypervisor: 2.",
+    ] {
+        report.assert_page_contains(expected_text);
+    }
+    assert!(!report.read_file("report.html").contains("333 ms ‡"));
+    assert_eq!(report.read_file("finality.svg").matches("h10v10").count(), 2);
+}
+
+#[test]
+fn timelines_have_each_round_of_the_slowest_repeat_on_equal_axes() {
+    let runs = [(500, 1, 300, 400.0), (1000, 1, 600, 900.0), (1000, 2, 400, 2000.0)]
+        .map(|(size, seed, round_count, ms)| create_run(size, Batch, seed, round_count, |_| ms));
+    let page = Report::build(&runs).read_file("report.html");
+    let section = page.split("<section id=\"time\">").nth(1).unwrap().split("</section>").next().unwrap();
+    let section = format!("<section>{section}</section>");
+    let document = roxmltree::Document::parse(&section).unwrap();
+    let charts = document.descendants().filter(|node| node.attribute("class") == Some("plot for-wide"));
+    let (labels, point_counts): (Vec<_>, Vec<_>) = charts
+        .map(|chart| {
+            let line = chart.descendants().find(|node| node.has_attribute("stroke-linejoin")).unwrap();
+            let labels = chart.descendants().filter(|node| node.has_tag_name("text")).map(|node| node.text());
+            (Vec::from_iter(labels), line.attribute("d").unwrap().split('L').count())
+        })
+        .unzip();
+    assert_eq!((&labels[0], point_counts), (&labels[1], vec![300, 400]));
 }

@@ -1,0 +1,157 @@
+//! The rounds before, during and after a change of the validator set or the loss of a region.
+
+use maud::{Markup, html};
+
+use super::{
+    components::{
+        FAILURE_COLOR, NORMAL_COLOR, format_percentiles, format_time, render_contention, render_missing,
+        render_table, render_wide_chart,
+    },
+    latency::{build_timeline, get_full_ms, trace_rounds},
+};
+use crate::{
+    chart::{Series, Stroke},
+    format::{format_count, format_latency, format_number, get_mode_name},
+    group::{Group, convert_latency},
+    phases::{Phase, RegionLoss, list_phases},
+    results::Summary,
+};
+
+/// Renders each run for which `render_run` has content, or else `missing_text`.
+fn render_runs(groups: &[Group], render_run: fn(&Summary) -> Markup, missing_text: &str) -> Markup {
+    let runs =
+        groups.iter().flat_map(|group| group.iter_runs().map(move |run| (group, run, render_run(run))));
+    let runs = Vec::from_iter(runs.filter(|(.., content)| !content.0.is_empty()));
+    html! {
+        @if runs.is_empty() { (render_missing(missing_text)) }
+        @for (group, run, content) in runs {
+            h3 { "Setup " (group.number) ": " (group.get_label()) ", " (get_mode_name(run.mode)) " mode" }
+            (content) (render_contention(&[run])) (render_limits(run))
+        }
+    }
+}
+
+pub fn render_all_changes(groups: &[Group]) -> Markup {
+    render_runs(groups, render_changes, "No run changed its validator set, as scenarios/doubling.toml does.")
+}
+
+pub fn render_all_region_losses(groups: &[Group]) -> Markup {
+    let missing_text = "No run lost a region, as scenarios/five-regions/region-loss.toml does.";
+    render_runs(groups, render_region_loss, missing_text)
+}
+
+/// Returns a sentence on the outcome of the run's changes, or `None` if it has none.
+pub fn describe_changes(run: &Summary) -> Option<String> {
+    let phases = list_phases(run);
+    let (first, last) = (run.epochs.first().filter(|_| !phases.is_empty())?, run.epochs.last()?);
+    let [first_size, last_size] = [first.validators, last.validators].map(format_count);
+    let outcome = match (run.pending_change_time_s, &run.epochs[1..]) {
+        (Some(_), _) => format!("A change of {last_size} validators had not finished by the end of the run."),
+        (None, [epoch]) => format!(
+            "{first_size} validators became {last_size} on the running chain, in {}.",
+            format_time(epoch.activation_s, "an unobserved time")
+        ),
+        (None, epochs) => {
+            format!(
+                "{first_size} validators became {last_size} on the running chain, in {} changes.",
+                epochs.len()
+            )
+        }
+    };
+    Some(format!("{outcome} {}", describe_rounds(run)))
+}
+
+fn describe_rounds(run: &Summary) -> String {
+    format!(
+        "Slowest round: {}. Timeouts: {} of {} rounds.",
+        format_latency(convert_latency(run.latency_ms.full.max)),
+        format_count(run.rounds.timed_out),
+        format_count(run.rounds.scheduled)
+    )
+}
+
+pub fn render_changes(run: &Summary) -> Markup {
+    let Some(conclusion) = describe_changes(run) else { return html! {} };
+    let epoch_rows = run.epochs.iter().skip(1).map(|epoch| {
+        let counts = [epoch.epoch, epoch.validators as u64, epoch.first_height].map(format_count);
+        let times =
+            [epoch.approval_time_s, epoch.activation_s].map(|time_s| format_time(time_s, "not observed"));
+        [&counts[..], &times].concat()
+    });
+    html! {
+        p.conclusion { (conclusion) }
+        p {
+            "A change lasts from the submission of its approvals to the first block of its epoch. Meanwhile the "
+            "validators deal the new set's key shares, and go on finalizing blocks. " (describe_transactions(run))
+        }
+        (render_phases(run, &list_phases(run), "during a change"))
+        (render_table(&["Epoch", "Validators", "First height", "Approvals at", "Activation"], epoch_rows))
+    }
+}
+
+pub fn render_region_loss(run: &Summary) -> Markup {
+    let Some(loss) = RegionLoss::find(run) else { return html! {} };
+    let region_size = run.layout.regions.get(loss.region).copied().unwrap_or(0);
+    html! {
+        p.conclusion {
+            "Region “" (loss.region) "”, one of " (run.layout.regions.len()) ", was lost with its "
+            (format_count(region_size)) " of " (format_count(run.validators)) " validators. " (describe_rounds(run))
+        }
+        p {
+            "The fault was a " (loss.kind) " at " (format_number(loss.start_s)) " s. The region's clients went on, "
+            "and their rounds count. The network floor was " (format_latency(run.floor_ms)) " before, and rises "
+            "if the quorum then needs a more distant region. " (describe_transactions(run))
+        }
+        (render_phases(run, &loss.list_phases(run), "the start of the loss"))
+    }
+}
+
+fn describe_transactions(run: &Summary) -> String {
+    let transactions = &run.transactions;
+    let [scheduled, refused, timed_out] =
+        [transactions.scheduled, transactions.refused, transactions.timed_out].map(format_count);
+    let Some(rate) =
+        run.scenario["load"]["transactions_per_second"].as_f64().filter(|_| transactions.scheduled > 0)
+    else {
+        return String::new();
+    };
+    let [p50, p99, _] = format_percentiles(transactions.latency_ms);
+    format!(
+        "Of {scheduled} transactions, at {} a second, {refused} were refused and {timed_out} timed out. Their \
+         p50 is {p50}, and their p99 {p99}.",
+        format_number(rate)
+    )
+}
+
+fn render_phases(run: &Summary, phases: &[Phase], transition_label: &str) -> Markup {
+    let series = phases.iter().map(|phase| {
+        let (label, color) = match phase.is_transition {
+            true => (transition_label, FAILURE_COLOR),
+            false => ("before and after", NORMAL_COLOR),
+        };
+        Series::new(label, color, Stroke::Primary, trace_rounds(run, phase.rounds, get_full_ms))
+    });
+    let rows = phases.iter().map(|phase| {
+        let latencies = format_percentiles(phase.compute_full_latency_ms());
+        let counts =
+            [phase.rounds.len(), phase.count_timeouts(), phase.count_missed_slots()].map(format_count);
+        [vec![phase.label.clone()], counts.into(), latencies.into()].concat()
+    });
+    html! {
+        (render_wide_chart(build_timeline("Each round at level full".into(), series.collect(), &[run])))
+        (render_table(&["Phase", "Rounds", "Timeouts", "Missed slots", "p50", "p99", "Slowest"], rows))
+    }
+}
+
+pub fn render_limits(run: &Summary) -> Markup {
+    let limits = run.expectations.iter().map(|limit| {
+        let measured = limit.measured.map_or("timeout".into(), format_number);
+        vec![
+            limit.key.clone(),
+            format_number(limit.limit),
+            measured,
+            if limit.is_met { "met" } else { "missed" }.into(),
+        ]
+    });
+    render_table(&["Limit", "Allowed", "Measured", "Result"], limits)
+}

@@ -1,0 +1,97 @@
+//! The sections on a change of the validator set and on the loss of a region.
+
+use serde_json::json;
+use tiercert_report::results::{EpochSummary, FaultOutcome, Summary};
+use tiercert_types::development::CombineMode::Batch;
+
+use crate::{Report, create_steady_run, rename_run, support::create_run};
+
+/// Returns a run in which 500 validators become 1,000 between 10 and 30 s.
+pub fn create_doubling_run() -> Summary {
+    let get_full_ms = |index| match index {
+        ..20 => 400.0,
+        20..=60 => 500.0 + index as f64,
+        _ => 450.0,
+    };
+    let mut run = rename_run(create_run(500, Batch, 1, 100, get_full_ms), "doubling");
+    run.epochs = vec![
+        EpochSummary {
+            epoch: 0,
+            validators: 500,
+            first_height: 1,
+            activation_s: Some(0.0),
+            approval_time_s: None,
+        },
+        EpochSummary {
+            epoch: 1,
+            validators: 1000,
+            first_height: 61,
+            activation_s: Some(20.5),
+            approval_time_s: Some(10.0),
+        },
+    ];
+    run
+}
+
+/// Returns a run at the peak load in which one of five regions freezes after 15 s.
+pub fn create_region_loss_run() -> Summary {
+    let get_full_ms = |index| match index {
+        ..29 => 400.0,
+        29..50 => 1400.0 - 10.0 * index as f64,
+        _ => 510.0,
+    };
+    let mut run = rename_run(create_run(1000, Batch, 1, 90, get_full_ms), "region-loss");
+    run.layout.regions = ["a", "b", "c", "d", "e"].map(|name| (name.into(), 200)).into();
+    run.scenario["load"]["transactions_per_second"] = 25_000.into();
+    run.scenario["faults"] =
+        json!([{ "kind": "pause", "target": { "region": "a", "count": null }, "at_s": 15.0 }]);
+    let (kind, start_s) = ("pause".into(), Some(15.01));
+    run.faults.push(FaultOutcome {
+        kind,
+        target_count: 200,
+        start_s,
+        end_s: None,
+        catch_up_s: None,
+        expects_catch_up: false,
+    });
+    run
+}
+
+#[test]
+fn doubling_shows_its_three_phases_and_reaches_the_first_screen() {
+    let mut runs = [create_steady_run(Batch, 400.0), create_doubling_run()];
+    let report = Report::build(&runs);
+    for expected_text in [
+        "#changes\">500 validators became 1,000 on the running chain, in 20.5 s. Slowest round: 560 ms",
+        "epoch 0, 500 validators</th><td>20</td><td>0</td><td>0</td><td>400 ms",
+        "change to epoch 1</th><td>41</td><td>0</td><td>0</td><td>540 ms",
+        "epoch 1, 1,000 validators</th><td>39</td><td>0</td><td>0</td><td>450 ms",
+    ] {
+        report.assert_page_contains(expected_text);
+    }
+    Report::build(&runs[..1]).assert_page_contains("doubling it takes a new chain");
+    runs[1].epochs.pop();
+    runs[0].epochs = runs[1].epochs.clone();
+    Report::build(&runs[..1]).assert_page_contains("No run measured that change");
+    runs[1].pending_change_time_s = Some(10.0);
+    Report::build(&runs).assert_page_contains("#changes\">A change of 500 validators had not finished");
+}
+
+#[test]
+fn loss_of_a_whole_region_is_divided_into_phases() {
+    let mut run = create_region_loss_run();
+    run.scenario["faults"][0]["duration_s"] = 20.0.into();
+    let report = Report::build(&[run.clone()]);
+    for expected_text in [
+        "Region “a”, one of 5, was lost with its 200 of 1,000 validators. Slowest round: 1,110 ms",
+        "before the loss</th><td>29</td>",
+        "its first 10 s</th><td>21</td>",
+        "the rest of the loss</th><td>20</td>",
+        "return</th><td>20</td>",
+        "Of 90 transactions, at 25,000 a second, 0 were refused",
+    ] {
+        report.assert_page_contains(expected_text);
+    }
+    run.scenario["faults"][0]["target"]["count"] = 3.into();
+    Report::build(&[run]).assert_page_contains("No run lost a region");
+}
