@@ -6,15 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tiercert_client::{Endpoints, Options};
 use tiercert_config::{InitOptions, SetupChain, SetupChainOptions};
-use tiercert_dkg::{CeremonyStatus, Step};
+use tiercert_dkg::{CeremonyStatus, ChangeSummary, Step};
 use tiercert_node::control::{Request, send_request};
-use tiercert_types::{EpochStart, State, Status};
+use tiercert_types::{Epoch, EpochInfo, EpochStart, State, Status};
 
-use crate::setup::{ChainArguments, NodeArguments, report_initialization, warn_of_large_regions};
+use crate::setup::{ChainArguments, NodeArguments, report_initialization};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,9 +31,13 @@ pub struct DkgArguments {
     dir: PathBuf,
     #[command(flatten)]
     chain: ChainArguments,
-    /// The operators that must take part. The others get their shares only from a later change [default: n - f/4].
+    /// The operators that must take part. Each other one counts among the f faults until a change gives it a share
+    /// [default: all].
     #[arg(long, value_name = "COUNT")]
     min_attestations: Option<usize>,
+    /// Give a repetition of the ceremony with the same keys and options a number of its own.
+    #[arg(long, default_value_t = 1, value_name = "NUMBER")]
+    attempt: u32,
     #[command(flatten)]
     node: NodeArguments,
     /// Print the result as JSON.
@@ -52,7 +56,7 @@ impl Drop for NodeProcess {
 }
 
 pub fn run_dkg(
-    DkgArguments { dir, chain, min_attestations, node, json }: DkgArguments,
+    DkgArguments { dir, chain, min_attestations, attempt, node, json }: DkgArguments,
 ) -> anyhow::Result<()> {
     let (roster, settings) = (tiercert_config::read_roster(&chain.roster)?, chain.create_settings(0)?);
     let init = InitOptions {
@@ -64,11 +68,12 @@ pub fn run_dkg(
         api_address: node.api_address,
         application: node.application.into_config(chain.application_genesis),
     };
-    let setup = SetupChain::prepare(SetupChainOptions { roster, settings, min_attestations, init })?;
+    let setup = SetupChain::prepare(SetupChainOptions { roster, settings, min_attestations, attempt, init })?;
     for index in 0..setup.genesis.validators.len() {
         tracing::info!("{}", describe_operator(&setup, index));
     }
-    warn_of_large_regions(&setup.genesis);
+    let summary = ChangeSummary::new(&setup.approved_change.change, &EpochInfo::from(&*setup.genesis));
+    summary.list_warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     tracing::info!(
         "the setup chain is {}: another roster or other options give another id",
         setup.genesis.chain_id
@@ -80,10 +85,24 @@ pub fn run_dkg(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run_ceremony(&setup, &mut process))?;
     drop(process);
+    check_freshness(&setup)?;
     let share = tiercert_node::read_share(&setup.config, &result.info)?.context(
         "the ceremony has ended, but a faulty dealer has denied this operator its share: see `init --without-share`",
     )?;
     report_initialization(&dir, &setup.install_result(&result, share)?, node.archive, json)
+}
+
+/// A faulty operator can replay the blocks of an earlier run with the same setup chain, and so repeat its group key. That
+/// run's change has the approvals of f+1 correct operators, without whom the result cannot start a chain.
+fn check_freshness(setup: &SetupChain) -> anyhow::Result<()> {
+    let checkpoint = tiercert_node::read_checkpoint(&setup.config, Epoch::ZERO)?
+        .context("the node has not stored the checkpoint of the ceremony")?;
+    ensure!(
+        setup.has_recorded_freshness() || !checkpoint.has_approver(setup.approved_change.approval.validator),
+        "the ceremony has an approval by this vote key that this directory has not made, so it may be the replay of an \
+         earlier one, with the same group key: all operators should repeat `dkg` with another --attempt"
+    );
+    Ok(())
 }
 
 fn describe_operator(setup: &SetupChain, index: usize) -> String {
@@ -116,7 +135,10 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
         if let Some(change) = ceremony.change.as_ref().filter(|change| change.step == Step::Failed) {
             bail!("the ceremony has failed: {}", change.failure.as_deref().unwrap_or_default());
         }
-        if !is_approved && ceremony.change.is_none() {
+        // A node is ready once a final block covers one of its nonces.
+        let is_fresh = status.state == State::Ready && ceremony.height.0 >= status.preliminary_height;
+        if !is_approved && is_fresh && ceremony.change.is_none() {
+            setup.record_freshness()?;
             let request = Request::Approve(Box::new(setup.approved_change.clone()));
             is_approved =
                 matches!(send_request(&setup.config.data_dir, &request, APPROVAL_TIMEOUT), Ok(Ok(_)));

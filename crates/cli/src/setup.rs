@@ -212,7 +212,7 @@ pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
     ))
 }
 
-pub fn warn_of_large_regions(genesis: &Genesis) {
+fn warn_of_large_regions(genesis: &Genesis) {
     let margins =
         RegionMargin::compute_all(genesis.validators.iter().map(|validator| validator.region.as_str()));
     margins.iter().filter_map(RegionMargin::format_warning).for_each(|warning| tracing::warn!("{warning}"));

@@ -29,6 +29,8 @@ use crate::{
 
 /// A longer interval of the real chain would only prolong the ceremony.
 const MAX_BLOCK_INTERVAL_MS: u64 = 500;
+/// Exists once this directory's node has seen a recent block in which the change had not started.
+const FRESHNESS_FILE: &str = "fresh";
 const RESULT_SHARE_FILE: &str = "result.share";
 const RESULT_GENESIS_FILE: &str = "result.json";
 
@@ -37,6 +39,8 @@ pub struct SetupChainOptions {
     /// With the `genesis_time_ms` 0, the real chain begins at the end of the ceremony.
     pub settings: ChainSettings,
     pub min_attestations: Option<usize>,
+    /// Only changes the id of the setup chain.
+    pub attempt: u32,
     /// Its `genesis` and `share` are ignored.
     pub init: InitOptions,
 }
@@ -59,7 +63,7 @@ impl SetupChain {
     }
 
     fn check_and_install(
-        SetupChainOptions { roster, settings, min_attestations, init }: SetupChainOptions,
+        SetupChainOptions { roster, settings, min_attestations, attempt, init }: SetupChainOptions,
     ) -> Result<Self> {
         check_absent(&init.directory.join(CONFIG_FILE))?;
         let vote_path = init.directory.join(VOTE_KEY_FILE);
@@ -75,7 +79,7 @@ impl SetupChain {
         let draft = draft_genesis(&roster, settings)?;
         prepare_config(&init, &draft, index as u32)?;
 
-        let inputs = encode_json(&(&draft, &roster, min_attestations));
+        let inputs = encode_json(&(&draft, &roster, min_attestations, attempt));
         let seed = Hash::compute(&[b"tiercert/v1/setup-chain", inputs.as_bytes()]);
         let mut dealing = deal_from_seed(roster.len(), 1, &seed.0);
         let mut genesis = Genesis {
@@ -118,6 +122,15 @@ impl SetupChain {
         }
         let config = config.resolve_paths(&directory);
         Ok(Self { config_path, config, genesis: Arc::new(genesis), approved_change, draft, init })
+    }
+
+    /// Records that the ceremony is not that of an earlier run. It must precede this operator's approval.
+    pub fn record_freshness(&self) -> Result<()> {
+        crate::replace_public_file(&self.config_path.with_file_name(FRESHNESS_FILE), &[])
+    }
+
+    pub fn has_recorded_freshness(&self) -> bool {
+        self.config_path.with_file_name(FRESHNESS_FILE).exists()
     }
 
     /// Returns the result of the ceremony, once the node has stored it.

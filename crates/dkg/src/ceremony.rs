@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height};
+use tiercert_types::{Epoch, EpochInfo, Genesis, Hash, Header, Height, ValidatorIndex};
 
 use crate::{
     approval::{Approvals, Proposal},
@@ -44,6 +44,11 @@ impl Checkpoint {
 
     pub fn has_started_change(&self) -> bool {
         self.started.is_some()
+    }
+
+    /// Whether the approval of `validator` is among those that started the change.
+    pub fn has_approver(&self, validator: ValidatorIndex) -> bool {
+        self.started.as_ref().is_some_and(|started| started.approvers.contains(&validator))
     }
 
     /// Whether the members of `current` have signed every approval in another node's checkpoint, and t of them its
@@ -136,7 +141,7 @@ impl Ceremony {
             if !self.state.is_authentic(&chunk) {
                 break;
             }
-            self.apply_chunk(&chunk)?;
+            self.apply_chunk(&chunk, header)?;
         }
         self.end_block()?;
         self.is_poisoned = false;
@@ -208,11 +213,11 @@ impl Ceremony {
         Ok(())
     }
 
-    fn apply_chunk(&mut self, chunk: &Chunk) -> io::Result<()> {
+    fn apply_chunk(&mut self, chunk: &Chunk, header: &Header) -> io::Result<()> {
         match (&*chunk.0, self.session.as_mut().zip(self.state.progress.as_mut())) {
             (Body::Approval(approval), _) => self.state.approvals.add_approval(approval),
             (Body::Content { hashes, index, bytes, .. }, _) => {
-                self.apply_content(hashes.len(), *index, bytes)?
+                self.apply_content(hashes.len(), *index, bytes, header)?
             }
             (Body::Signed { envelope, .. }, Some((session, progress))) => {
                 session.apply_message(progress, envelope)?
@@ -225,14 +230,21 @@ impl Ceremony {
         Ok(())
     }
 
-    fn apply_content(&mut self, fragment_count: usize, index: u32, bytes: &Bytes) -> io::Result<()> {
+    fn apply_content(
+        &mut self,
+        fragment_count: usize,
+        index: u32,
+        bytes: &Bytes,
+        header: &Header,
+    ) -> io::Result<()> {
         let fragments = &mut self.state.content.as_mut().expect("the fragment is needed").fragments;
         fragments.insert(index, bytes.clone());
         let Some(content) = self.state.content.take_if(|content| content.fragments.len() == fragment_count)
         else {
             return Ok(());
         };
-        match self.create_plan(&Vec::from_iter(content.fragments.into_values()).concat()).map(Arc::new) {
+        let content = Vec::from_iter(content.fragments.into_values()).concat();
+        match self.create_plan(&content, header.compute_hash()).map(Arc::new) {
             Ok(plan) => {
                 self.session = Some(Session::new(plan.clone(), (self.create_spool)()?));
                 self.state.progress = Some(Progress::new(plan));
@@ -242,7 +254,7 @@ impl Ceremony {
         Ok(())
     }
 
-    fn create_plan(&self, content: &[u8]) -> Result<Plan, String> {
+    fn create_plan(&self, content: &[u8], block_hash: Hash) -> Result<Plan, String> {
         let proposal = self.checkpoint.started.as_ref().expect("only a started change has content");
         let change = Change::try_from_slice(content)
             .map_err(|error| format!("the change does not decode: {error}"))?;
@@ -253,7 +265,7 @@ impl Ceremony {
                 change.sequence, proposal.sequence
             ));
         }
-        Ok(Plan::new(&change, proposal, self.state.current.clone()))
+        Ok(Plan::new(&change, proposal, block_hash, self.state.current.clone()))
     }
 
     fn end_block(&mut self) -> io::Result<()> {

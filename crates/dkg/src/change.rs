@@ -94,9 +94,12 @@ impl Change {
         compute_change_id(&self.to_fragments().hashes)
     }
 
-    /// The default is n' - f'/4.
-    pub fn get_min_attestations(&self) -> usize {
-        self.min_attestations.unwrap_or(self.roster.len() - get_fault_bound(self.roster.len()) / 4)
+    /// A faulty dealer can deny its share to each member that does not attest, and f' faulty attesters can withhold
+    /// theirs. So with new shares, only the default of n' leaves t' usable ones. Otherwise the default is n' - f'/4.
+    pub fn get_min_attestations(&self, current: &EpochInfo) -> usize {
+        let keeps_shares = self.get_key_action(current) == KeyAction::KeepShares;
+        let absent_count = if keeps_shares { get_fault_bound(self.roster.len()) / 4 } else { 0 };
+        self.min_attestations.unwrap_or(self.roster.len() - absent_count)
     }
 
     pub fn get_key_action(&self, current: &EpochInfo) -> KeyAction {
@@ -142,7 +145,7 @@ impl Change {
         check_set_size(validator_count, self.share_width)?;
         check_range(
             "min_attestations",
-            self.get_min_attestations(),
+            self.get_min_attestations(current),
             get_threshold(validator_count)..=validator_count,
         )?;
         check_parameters(&self.parameters, is_development)?;

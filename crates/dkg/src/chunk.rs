@@ -55,7 +55,7 @@ pub(crate) enum Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Envelope {
-    pub change_id: Hash,
+    pub session_id: Hash,
     pub sender: PartyIndex,
     pub message: Message,
 }
@@ -158,7 +158,7 @@ impl Chunk {
                     }
                     Message::Mask(_) => (ChunkKind::Mask, 0),
                 };
-                (kind, envelope.sender, number.into(), envelope.change_id)
+                (kind, envelope.sender, number.into(), envelope.session_id)
             }
         };
         ChunkId { kind, sender, number, scope }

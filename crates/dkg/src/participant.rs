@@ -85,7 +85,7 @@ impl OwnDealing {
 
 /// The results that a participant caches for one change.
 struct Cache {
-    change_id: Hash,
+    session_id: Hash,
     party: PartyIndex,
     decryption_secret: Option<DecryptionSecret>,
     dealing: Option<OwnDealing>,
@@ -205,7 +205,7 @@ impl Participant {
 
     /// Returns the cache with every remaining dealing decrypted, or `None` if this validator is in neither set.
     fn take_cache(&mut self, progress: &Progress, session: &Session) -> io::Result<Option<Cache>> {
-        let cache = self.cache.take().filter(|cache| cache.change_id == progress.plan.change_id);
+        let cache = self.cache.take().filter(|cache| cache.session_id == progress.plan.session_id);
         let Some(mut cache) = cache.or_else(|| self.create_cache(&progress.plan)) else { return Ok(None) };
         cache.decrypt_dealings(progress, session)?;
         Ok(Some(cache))
@@ -217,7 +217,7 @@ impl Participant {
         self.old_share.take_if(|share| Some(&share.get_public_keys()) != old_keys);
         let key = (plan.key_action != KeyAction::KeepShares).then(|| plan.get_receiver(party).key);
         Some(Cache {
-            change_id: plan.change_id,
+            session_id: plan.session_id,
             party,
             decryption_secret: key.and_then(|key| self.vote_secret.find_decryption_secret(&key)),
             dealing: None,
@@ -260,7 +260,7 @@ impl Participant {
     ) -> Vec<Chunk> {
         let mut previous_chunks = std::mem::take(&mut cache.signed_chunks);
         for message in messages {
-            let envelope = Envelope { change_id: cache.change_id, sender: cache.party, message };
+            let envelope = Envelope { session_id: cache.session_id, sender: cache.party, message };
             if progress.is_needed(&envelope) {
                 let digest = envelope.compute_digest();
                 let chunk =

@@ -21,6 +21,9 @@ pub struct Party {
 
 pub struct Plan {
     pub change_id: Hash,
+    /// Every message of a party is bound to it. It covers the change and the chain's history, so a message from another
+    /// run of a setup chain with the same id counts for nothing.
+    pub session_id: Hash,
     pub current: Arc<EpochInfo>,
     /// The next epoch, with the threshold keys of the current one.
     pub draft: EpochInfo,
@@ -34,7 +37,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(change: &Change, proposal: &Proposal, current: Arc<EpochInfo>) -> Self {
+    /// `block_hash` is that of the block that completed the content of `change`.
+    pub fn new(change: &Change, proposal: &Proposal, block_hash: Hash, current: Arc<EpochInfo>) -> Self {
         let old_indices = ValidatorIndex::iter_all(current.members.len());
         let mut parties = Vec::from_iter(
             old_indices.clone().map(|index| Party { old_index: Some(index), new_index: None }),
@@ -49,9 +53,10 @@ impl Plan {
         let other_dealers = old_indices.filter(|index| !proposal.approvers.contains(index));
         Self {
             change_id: proposal.change_id,
+            session_id: hash_value("session", &(proposal.change_id, block_hash)),
             draft: change.draft_next_epoch(&current),
             key_action: change.get_key_action(&current),
-            min_attestations: change.get_min_attestations(),
+            min_attestations: change.get_min_attestations(&current),
             parties,
             dealers: proposal.approvers.iter().rev().copied().chain(other_dealers).collect(),
             layout: change.get_layout(&current),
@@ -99,9 +104,8 @@ impl Plan {
         Receiver { key, indices: self.get_layout().list_indices(old_index, new_index) }
     }
 
-    /// The change id covers the chain, the epoch and the sequence number.
     pub fn get_dealing_context(&self, dealer: PartyIndex) -> Hash {
-        hash_value("dealing", &(self.change_id, dealer))
+        hash_value("dealing", &(self.session_id, dealer))
     }
 
     pub fn get_dealing_size(&self) -> usize {

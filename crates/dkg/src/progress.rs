@@ -62,8 +62,8 @@ pub(crate) struct Progress {
 /// The distinct proposers that the freeze awaits while few attestations are missing. See `journal/key-ceremony.md`.
 const SHORT_WAIT_PROPOSER_COUNT: usize = 32;
 
-/// One of f+1 proposers is correct, and includes the pending complaints. If at most f'/8 parties are silent, censoring
-/// all of them denies half as many shares as the default `min_attestations` accepts, so the wait may be shorter.
+/// One of f+1 proposers is correct, and includes the pending complaints. If at most f'/8 parties are silent, the wait is
+/// shorter. A censored party then counts as absent, and `min_attestations` bounds those in the new set.
 fn count_required_proposers([old_fault_bound, new_fault_bound]: [usize; 2], silent_count: usize) -> usize {
     let max_count = if silent_count <= new_fault_bound / 8 { SHORT_WAIT_PROPOSER_COUNT } else { usize::MAX };
     max_count.min(old_fault_bound + 1)
@@ -89,8 +89,9 @@ impl Progress {
         matches!(self.step, Step::Attest | Step::Mask | Step::Ready)
     }
 
-    pub fn is_needed(&self, &Envelope { change_id, sender, ref message }: &Envelope) -> bool {
-        let Some(party) = self.plan.parties.get(sender as usize).filter(|_| change_id == self.plan.change_id)
+    pub fn is_needed(&self, &Envelope { session_id, sender, ref message }: &Envelope) -> bool {
+        let Some(party) =
+            self.plan.parties.get(sender as usize).filter(|_| session_id == self.plan.session_id)
         else {
             return false;
         };

@@ -143,13 +143,28 @@ impl ChangeSummary {
             old_validator_count: current.members.len(),
             validator_count: next.members.len(),
             key_action: change.get_key_action(current),
-            min_attestations: change.get_min_attestations(),
+            min_attestations: change.get_min_attestations(current),
             joiners,
             leavers: leavers.into_iter().map(summarize_member).collect(),
             renumbered_count,
             differences,
             regions: RegionMargin::compute_all(next.members.iter().map(|member| member.region.as_str())),
         }
+    }
+
+    /// Returns the ways in which fewer than f+1 faults, or the loss of one region, can halt the next epoch.
+    pub fn list_warnings(&self) -> Vec<String> {
+        let Self { min_attestations, validator_count, .. } = *self;
+        let has_risk = self.key_action != KeyAction::KeepShares && min_attestations < validator_count;
+        let absence_warning = has_risk.then(|| {
+            format!(
+                "min_attestations is {min_attestations} of {validator_count}: a validator that does not attest may get no \
+                 share, so full certificates are certain to survive only {} faults, not f = {}",
+                min_attestations - get_threshold(validator_count),
+                get_fault_bound(validator_count)
+            )
+        });
+        self.regions.iter().filter_map(RegionMargin::format_warning).chain(absence_warning).collect()
     }
 }
 

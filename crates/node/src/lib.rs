@@ -131,3 +131,11 @@ pub fn read_share(config: &NodeConfig, info: &EpochInfo) -> Result<Option<ShareS
     let (vote_key, secrets) = NodeKeys::read(config)?.map(|keys| (keys.vote_key, keys.secrets)).unzip();
     Ok(CeremonyFiles { config: config.clone(), vote_key, secrets: secrets.flatten().into() }.read_share(info))
 }
+
+/// Returns the checkpoint of the ceremony in `epoch` that the node of `config` has stored.
+pub fn read_checkpoint(
+    config: &NodeConfig,
+    epoch: tiercert_types::Epoch,
+) -> Result<Option<tiercert_dkg::Checkpoint>> {
+    CeremonyFiles { config: config.clone(), vote_key: None, secrets: None.into() }.read_checkpoint(epoch)
+}

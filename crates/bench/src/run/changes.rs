@@ -68,6 +68,7 @@ impl Operator {
             let roster = context.plan.rosters.members[index + 1].iter();
             let change = Arc::new(Change {
                 roster: roster.map(|&node| self.layout.get_roster_entry(node)).collect(),
+                min_attestations: planned.get_min_attestations(),
                 ..Change::new(self.layout.genesis.chain_id, &current, 1)
             });
             let approvals = (self.sign_approvals(&change, &current))

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use tiercert_types::get_fault_bound;
 
 use super::{Group, Scenario, Target};
 
@@ -16,6 +17,16 @@ pub struct Change {
     /// How many validators leave in favour of new ones, besides those that a smaller set loses.
     #[serde(default)]
     pub replace: usize,
+    /// The part of the new set that may miss the ceremony. It sets `min_attestations`, which is at least t'.
+    #[serde(default)]
+    pub max_absent_fraction: f64,
+}
+
+impl Change {
+    pub(crate) fn get_min_attestations(&self) -> Option<usize> {
+        let absent_count = (self.max_absent_fraction * self.validators as f64).round() as usize;
+        (absent_count > 0).then(|| self.validators - absent_count.min(get_fault_bound(self.validators)))
+    }
 }
 
 /// The nodes with keys: first the validators of the genesis, and then the joiners of each change.

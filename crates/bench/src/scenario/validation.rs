@@ -156,6 +156,7 @@ impl Scenario {
             check_range(&format_key("validators"), change.validators as f64, VALIDATOR_RANGE)?;
             let max_replaced_count = previous_count.min(change.validators) as f64;
             check_range(&format_key("replace"), change.replace as f64, 0.0..=max_replaced_count)?;
+            check_range(&format_key("max_absent_fraction"), change.max_absent_fraction, 0.0..=1.0)?;
             let has_empty_region = self.distribute_validators(change.validators).contains(&0);
             require(!has_empty_region, &format_key("validators"), "leaves a region without a validator")?;
             (earliest_s, previous_count) = (change.at_s, change.validators);

@@ -8,7 +8,7 @@ use tiercert_client::{Client, Options};
 use tiercert_config::{
     ChangeRequest, NodeConfig, NodeKeys, create_change, read_change, read_genesis, write_change,
 };
-use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary, RegionMargin};
+use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary};
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, GenesisCoverage};
 
@@ -118,11 +118,7 @@ async fn fetch_current_epoch(client: &Client) -> anyhow::Result<(CeremonyStatus,
 
 fn print_summary(change: &Change, current: &EpochInfo, json: bool) -> anyhow::Result<()> {
     let summary = ChangeSummary::new(change, current);
-    summary
-        .regions
-        .iter()
-        .filter_map(RegionMargin::format_warning)
-        .for_each(|warning| tracing::warn!("{warning}"));
+    summary.list_warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
     if json { print_json(&summary) } else { print_line(summary) }
 }
 

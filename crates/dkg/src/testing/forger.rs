@@ -76,7 +76,7 @@ impl Forger<'_> {
     }
 
     fn sign_message(self, message: Message) -> Chunk {
-        Envelope { change_id: self.get_progress().plan.change_id, sender: self.party, message }
+        Envelope { session_id: self.get_progress().plan.session_id, sender: self.party, message }
             .sign_with(self.vote_secret)
     }
 

@@ -1,7 +1,7 @@
 //! Absent and unprepared members, and the freeze.
 
 use tiercert_dkg::{
-    Change, Eligibility, FaultKind, Step, encode_system_data,
+    Change, ChangeSummary, Eligibility, FaultKind, Step, encode_system_data,
     testing::{Cluster, Defect, ELIGIBLE},
 };
 use tiercert_types::Header;
@@ -25,9 +25,29 @@ fn absent_members_of_the_genesis_and_absent_joiners_get_their_shares() {
     assert_next_epoch_certifies(&mut cluster);
 }
 
+/// With a denied share, f' faulty members that withhold theirs would stop the full certificates.
 #[test]
-fn the_default_minimum_tolerates_a_quarter_of_the_new_fault_bound() {
+fn the_default_minimum_leaves_no_member_without_its_share() {
     let mut cluster = Cluster::new(4, 1, 13);
+    cluster.nodes[12].is_online = false;
+    let change = cluster.create_change(0..13);
+    cluster.start_change(&change);
+    cluster.run_until(Step::Deal);
+    publish_faulty_dealings(&mut cluster, &[Defect::WrongPlaintext { index: 4 + 12, offset: 1 }]);
+    assert_stalls_in(&mut cluster, Step::Attest);
+    assert_eq!((cluster.get_change_status().missing_count, list_awaited_nodes(&cluster)), (1, vec![12]));
+    let has_warning = |change: &Change| {
+        let warnings = ChangeSummary::new(change, cluster.ceremony.get_current_epoch()).list_warnings();
+        warnings.iter().any(|warning| warning.contains("survive only 3 faults, not f = 4"))
+    };
+    assert!(has_warning(&Change { min_attestations: Some(12), ..change.clone() }) && !has_warning(&change));
+    cluster.nodes[12].is_online = true;
+    assert_next_epoch_certifies(&mut cluster);
+}
+
+#[test]
+fn a_change_that_keeps_the_shares_tolerates_a_quarter_of_the_fault_bound_by_default() {
+    let mut cluster = Cluster::new(13, 1, 13);
     cluster.nodes[11..].iter_mut().for_each(|node| node.is_online = false);
     cluster.start_change(&cluster.create_change(0..13));
     assert_stalls_in(&mut cluster, Step::Attest);

@@ -6,7 +6,7 @@ use tiercert_dkg::{
     Ceremony, Checkpoint, MAX_CHUNK_BYTES, Step, decode_system_data, encode_system_data,
     testing::{Cluster, Defect, Forger},
 };
-use tiercert_types::{Epoch, EpochInfo, Hash, Height};
+use tiercert_types::{Epoch, EpochInfo, Hash, Header, Height};
 
 use crate::{
     assert_next_epoch_certifies, list_awaited_nodes, list_faults, publish_faulty_dealings, start_resharing,
@@ -71,6 +71,26 @@ fn proposers_that_corrupt_reorder_repeat_and_drop_chunks_blame_nobody() {
     }
 }
 
+/// Two runs of `dkg` with the same inputs have one chain id, and so one change id.
+#[test]
+fn no_message_of_an_earlier_run_of_the_chain_counts() {
+    let mut first = start_resharing(None);
+    first.run_until(Step::Ready);
+    let mut second = Cluster::new(7, 2, 12);
+    for (header, system_data) in &first.blocks {
+        second.append_block(Header { slot: header.slot + 1, ..header.clone() }, system_data.clone());
+    }
+    let status = second.get_change_status();
+    assert_eq!(status.change_id, first.get_change_status().change_id);
+    assert_eq!((status.step, status.missing_count), (Step::Deal, 3));
+    second.run_until(Step::Attest);
+    for (_, system_data) in &first.blocks {
+        second.append_block(second.create_header(), system_data.clone());
+    }
+    assert_eq!((list_awaited_nodes(&second).len(), list_faults(&second)), (12, Vec::new()));
+    assert_next_epoch_certifies(&mut second);
+}
+
 #[test]
 fn a_block_costs_at_most_one_failed_verification() {
     let mut cluster = start_resharing(None);
@@ -114,7 +134,7 @@ fn the_encoding_of_a_ceremony_is_stable() {
         Hash::compute(&Vec::from_iter(cluster.blocks.iter().map(|(_, system_data)| &system_data[..])));
     assert_eq!(
         digest.to_string(),
-        "ac7dba987d264f6916d36216b534055638177d3f7f724bde1f4a227631886c77",
+        "ea3fda9afa590d9858cdf6f81b4d943bcc4b827d0b54118805e0d308f8fc498b",
         "a released encoding of a chunk, a Change or its Parameters must keep decoding"
     );
 }

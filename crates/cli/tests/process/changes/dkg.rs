@@ -74,6 +74,31 @@ fn operator_that_missed_the_ceremony_votes_and_gets_its_share_from_a_change() {
     chain.assert_share_is_used(3);
 }
 
+/// To the new directory of operator 1, the running setup chain is the replay of an earlier run.
+#[test]
+fn operator_refuses_a_ceremony_that_its_key_approved_from_another_directory() {
+    let chain = create_operators();
+    let mut processes = Vec::from_iter((0..3).map(|node| spawn_dkg(&chain, node, "")));
+    wait_for_log_line(&processes[1], "step Attest, and waits for 1");
+    drop(processes.remove(1));
+    wait_for("a free port", || std::net::TcpListener::bind(chain.get_api_address(1)).ok());
+    chain.run_program("mv node-1 first-run");
+    chain.run_program("mkdir node-1");
+    chain.run_program("cp first-run/vote.key first-run/transport.key first-run/roster-entry.toml node-1");
+    processes.push(spawn_dkg(&chain, 3, ""));
+    let mut second_run = spawn_dkg(&chain, 1, "");
+    second_run.assert_exit(1, "repeat `dkg` with another --attempt");
+    assert!(!chain.get_path(1, "genesis.json").exists());
+
+    let read_chain_id = |process: &Process| {
+        wait_for("the id", || {
+            Some(process.read_stderr().split_once("setup chain is ")?.1.get(..64)?.to_owned())
+        })
+    };
+    assert_eq!(read_chain_id(&second_run), read_chain_id(&processes[0]));
+    assert_ne!(read_chain_id(&spawn_dkg(&chain, 1, "--attempt 2")), read_chain_id(&second_run));
+}
+
 #[test]
 fn operator_whose_keys_the_roster_lacks_is_refused() {
     let chain = create_operators();
