@@ -40,5 +40,5 @@ pub use hosts::Host;
 pub use output::format_summary;
 pub use output_directory::OutputDirectory;
 pub use recording::Recording;
-pub use run::{RunOptions, RunOutcome, Session, SessionOptions, run_scenario};
+pub use run::{DkgResult, RunOptions, RunOutcome, Session, SessionOptions, run_dkg, run_scenario};
 pub use run_set::read_run_set;

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tiercert_bench::{
     InputError, Recording, RunOptions, RunOutcome, Session, audit_run, check_promises, format_summary,
-    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, run_scenario, scenario::Scenario,
+    history::DEFAULT_MAX_HISTORY_MIB, list_unverified_promises, run_dkg, run_scenario, scenario::Scenario,
     write_summary,
 };
 use tiercert_report::results::Summary;
@@ -23,6 +23,8 @@ use crate::{
 pub enum BenchCommand {
     /// Run one scenario on real validator processes. Exits with 1 if a promise or an [expect] limit is broken.
     Run(RunArguments),
+    /// Time `dkg` among the validators of a scenario, and start its chain. Those that a fault halts from the start are absent.
+    Dkg(ScenarioArguments),
     /// Run a scenario at each size and in each mode, and write the report. The same command resumes it.
     Sweep(SweepArguments),
     /// Write the report for any set of finished runs.
@@ -68,7 +70,7 @@ impl Histories {
 }
 
 #[derive(Args)]
-pub struct RunArguments {
+pub struct ScenarioArguments {
     /// The scenario, a TOML file.
     scenario: PathBuf,
     /// The directory for the history and the results. Those of an earlier run move to replaced-run-N in it.
@@ -85,6 +87,29 @@ pub struct RunArguments {
     keep_data: bool,
     #[command(flatten)]
     session: SessionArguments,
+}
+
+impl ScenarioArguments {
+    fn open_session(
+        &self,
+        start_time_ms: Option<u64>,
+    ) -> anyhow::Result<(Session, Scenario, RunOptions<'_>)> {
+        let scenario = Scenario::read(&self.scenario, &self.overrides).map_err(BadInput::wrap)?;
+        let session =
+            Session::open(self.session.build_options(start_time_ms)?, std::slice::from_ref(&scenario))?;
+        let options = RunOptions {
+            output_directory: &self.out,
+            data_directory: self.data_dir.as_ref().unwrap_or(&self.out),
+            keeps_data: self.keep_data,
+        };
+        Ok((session, scenario, options))
+    }
+}
+
+#[derive(Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    common: ScenarioArguments,
     /// Start the warm-up at this time, in Unix seconds or as 2030-01-31T12:00:00Z. The hosts then run independently,
     /// so that any may restart, and `bench merge` joins their histories.
     #[arg(long, value_name = "TIME", requires = "hosts", value_parser = parse_time_ms)]
@@ -106,6 +131,11 @@ fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
 pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
     let result = match command {
         BenchCommand::Run(arguments) => run_once(arguments),
+        BenchCommand::Dkg(arguments) => {
+            arguments.open_session(None).and_then(|(mut session, scenario, options)| {
+                print_json(&run_dkg(&mut session, &scenario, &options)?)
+            })
+        }
         BenchCommand::Sweep(arguments) => run_sweep(arguments),
         BenchCommand::Report(arguments) => run_report(arguments),
         BenchCommand::Merge { histories, out, allow_missing_hosts } => {
@@ -120,14 +150,7 @@ pub fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
 }
 
 fn run_once(arguments: RunArguments) -> anyhow::Result<()> {
-    let scenario = Scenario::read(&arguments.scenario, &arguments.overrides).map_err(BadInput::wrap)?;
-    let session_options = arguments.session.build_options(arguments.start_at)?;
-    let mut session = Session::open(session_options, std::slice::from_ref(&scenario))?;
-    let options = RunOptions {
-        output_directory: &arguments.out,
-        data_directory: arguments.data_dir.as_ref().unwrap_or(&arguments.out),
-        keeps_data: arguments.keep_data,
-    };
+    let (mut session, scenario, options) = arguments.common.open_session(arguments.start_at)?;
     let history_path = match run_scenario(&mut session, &scenario, &options)? {
         RunOutcome::Summary(summary) => return report_results(&summary, arguments.json, false),
         RunOutcome::History(path) => path,

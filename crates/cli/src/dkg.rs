@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tiercert_client::{Endpoints, Options};
 use tiercert_config::{InitOptions, SetupChain, SetupChainOptions};
-use tiercert_dkg::{CeremonyStatus, ChangeSummary, Step};
+use tiercert_dkg::{CeremonyStatus, ChangeStatus, ChangeSummary, Step};
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, EpochStart, State, Status};
 
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
 /// After the ceremony, the node serves the operators that are behind for at most this long.
 const MAX_SERVING_TIME: Duration = Duration::from_secs(20);
-/// It goes on this long after all have voted with the new keys, so that the others see that too.
+/// It goes on this long after all attesters have voted with the new keys, so that the others see that too.
 const MIN_SERVING_TIME: Duration = Duration::from_secs(2);
 const MAX_LISTED_COUNT: usize = 20;
 
@@ -114,6 +114,8 @@ fn describe_operator(setup: &SetupChain, index: usize) -> String {
 async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::Result<EpochStart> {
     let endpoints = Endpoints::new([format!("http://{}", setup.config.api.address)], Options::default())?;
     let (mut is_approved, mut progress, mut exit_at) = (false, String::new(), None::<Instant>);
+    // The operators that are down and have not attested. They cannot complete the ceremony.
+    let mut absent_indices = Vec::new();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if let Some(exit_status) = process.0.try_wait()? {
@@ -121,7 +123,8 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
         }
         let Ok(status) = endpoints.get_status().await.map(|served| served.value) else { continue };
         if status.epoch > 0 {
-            let is_complete = status.state == State::Ready && status.down_validators.is_empty();
+            let is_complete = status.state == State::Ready
+                && status.down_validators.iter().all(|index| absent_indices.contains(index));
             let latest = Instant::now() + if is_complete { MIN_SERVING_TIME } else { MAX_SERVING_TIME };
             if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now() {
                 return setup.read_result()?.context("the node has not stored the result of the ceremony");
@@ -134,6 +137,10 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
         };
         if let Some(change) = ceremony.change.as_ref().filter(|change| change.step == Step::Failed) {
             bail!("the ceremony has failed: {}", change.failure.as_deref().unwrap_or_default());
+        }
+        if let Some(change) = ceremony.change.as_ref().filter(|change| change.step == Step::Attest) {
+            absent_indices = list_awaited_indices(change);
+            absent_indices.retain(|index| status.down_validators.contains(index));
         }
         // A node is ready once a final block covers one of its nonces.
         let is_fresh = status.state == State::Ready && ceremony.height.0 >= status.preliminary_height;
@@ -150,11 +157,14 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
     }
 }
 
+fn list_awaited_indices(change: &ChangeStatus) -> Vec<u32> {
+    change.waiting_for.iter().filter_map(|party| Some(party.new_index?.0)).collect()
+}
+
 fn describe_progress(setup: &SetupChain, status: &Status, ceremony: &CeremonyStatus) -> String {
     let (step, indices): (String, Vec<u32>) = match &ceremony.change {
         Some(change) if status.state == State::Ready => {
-            let indices = change.waiting_for.iter().filter_map(|party| Some(party.new_index?.0));
-            (format!("the ceremony is at the step {:?}", change.step), indices.collect())
+            (format!("the ceremony is at the step {:?}", change.step), list_awaited_indices(change))
         }
         _ => (
             "the ceremony needs a quorum of operators with the same setup chain".into(),

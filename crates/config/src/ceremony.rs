@@ -41,6 +41,7 @@ pub fn create_genesis(
 ) -> Result<(Genesis, Vec<ShareSecret>)> {
     assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
     let mut genesis = draft_genesis(&roster, settings)?;
+    check_signatures(&roster).map_err(Error::Invalid)?;
     disable_core_dumps();
     let dealing = match seed {
         Some(seed) => deal_from_seed(roster.len(), genesis.share_width, seed),
@@ -50,7 +51,8 @@ pub fn create_genesis(
     Ok((genesis, dealing.share_secrets))
 }
 
-/// Returns the checked genesis without its threshold keys and its chain id.
+/// Returns the checked genesis without its threshold keys and its chain id. It does not verify the entries'
+/// signatures.
 pub(crate) fn draft_genesis(roster: &[RosterEntry], settings: ChainSettings) -> Result<Genesis> {
     let ChainSettings {
         genesis_time_ms,
@@ -91,7 +93,6 @@ pub(crate) fn draft_genesis(roster: &[RosterEntry], settings: ChainSettings) -> 
         .and_then(|()| check_spellings(&genesis.validators))
         .and_then(|()| check_possession(&genesis))
         .and_then(|()| check_public_keys(&genesis))
-        .and_then(|()| check_signatures(roster))
         .map_err(Error::Invalid)?;
     Ok(genesis)
 }

@@ -16,6 +16,11 @@ pub fn install_joiner(directory: &Path, config: &NodeConfig, genesis: &Genesis, 
     create_unsynced_files(directory, [(CONFIG_FILE, config.render_toml()?)])
 }
 
+/// Writes `keys` where `keygen` would, without a sync.
+pub fn install_keys(directory: &Path, keys: &Keys) -> Result<()> {
+    create_unsynced_files(directory, keys.encode_files())
+}
+
 /// Writes `entry` where `keygen` would.
 pub fn install_roster_entry(directory: &Path, entry: &RosterEntry) -> Result<()> {
     create_unsynced_files(directory, [(ROSTER_ENTRY_FILE, encode_entry(entry))])

@@ -33,10 +33,10 @@ pub use file::{
 };
 pub use follower::{FollowerOptions, initialize_follower, install_follower};
 pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
-pub use joiner::{install_joiner, install_roster_entry};
+pub use joiner::{install_joiner, install_keys, install_roster_entry};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
-pub use roster::read_roster;
+pub use roster::{read_roster, write_roster};
 pub use secrets::{CeremonyKeys, NodeKeys, erase_file, erase_keys};
 pub use setup::{
     InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,

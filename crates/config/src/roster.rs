@@ -1,6 +1,6 @@
 //! The public entries that operators send to the dealer, or to the proposer of a change.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tiercert_dkg::RosterEntry;
@@ -18,6 +18,11 @@ const ROSTER_LIMITS: TomlLimits = TomlLimits { max_bytes: 8 << 20, max_token_cou
 #[serde(deny_unknown_fields)]
 pub(crate) struct Roster {
     pub validators: Vec<RosterEntry>,
+}
+
+pub fn write_roster(path: &Path, validators: Vec<RosterEntry>) -> Result<()> {
+    let text = toml::to_string(&Roster { validators }).expect("an entry holds only strings");
+    crate::replace_public_file(path, text.as_bytes())
 }
 
 /// Returns the entries of the roster files at `paths`, in order.

@@ -20,11 +20,11 @@ use std::{
 use rayon::prelude::*;
 use tiercert_config::{
     APPLICATION_GENESIS_FILE, ApiConfig, CONFIG_FILE, ChainSettings, DATA_DIRECTORY, DevelopmentConfig,
-    GENESIS_FILE, Keys, NodeConfig, RosterEntry, create_genesis, install_follower, install_joiner,
+    GENESIS_FILE, NodeConfig, RosterEntry, create_genesis, install_follower, install_joiner,
     install_roster_entry, install_validator, mark_archive, read_genesis, read_json, replace_json,
     replace_public_file, write_with_one_sync,
 };
-use tiercert_types::{Genesis, GenesisValidator, Hash, Limits};
+use tiercert_types::{Genesis, GenesisValidator, Limits};
 
 use crate::{ApplicationSpec, ClusterSpec, Error, Result, spec::format_api_url};
 
@@ -58,12 +58,10 @@ pub struct LocalNode {
 /// Writes the development genesis of `spec` into `directory`, and sets up the validators in `local_indices`.
 /// Fails if `directory` holds a genesis already.
 pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> Result<Layout> {
-    let derive_seed = |purpose: &[u8]| spec.seed.map(|seed| Hash::compute(&[&seed.to_be_bytes(), purpose]).0);
     let genesis_count = spec.count_genesis_validators();
     let (keys, roster): (Vec<_>, Vec<_>) = (spec.validators.par_iter().enumerate())
         .map(|(index, validator)| {
-            let seed = derive_seed(&(index as u64).to_be_bytes());
-            let keys = seed.map_or_else(Keys::generate, |seed| Keys::from_seed(&seed));
+            let keys = spec.derive_keys(index);
             let entry = keys.create_roster_entry(&validator.region, &validator.peer_address);
             let entry = if index < genesis_count { entry } else { keys.sign_entry(entry) };
             (keys, entry)
@@ -80,7 +78,7 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         parameters: spec.parameters.clone(),
     };
     let (genesis, shares) =
-        create_genesis(roster[..genesis_count].to_vec(), settings, derive_seed(b"dealing").as_ref())?;
+        create_genesis(roster[..genesis_count].to_vec(), settings, spec.derive_seed(b"dealing").as_ref())?;
     let joiners = (0..).zip(&roster).skip(genesis_count).map(|(index, entry)| (index, entry.clone()));
     let layout = Layout::new(directory, spec, genesis, joiners.collect(), local_indices)?;
     if layout.get_genesis_path().exists() {
@@ -211,7 +209,12 @@ impl Layout {
         self.directory.join(MANIFEST_FILE)
     }
 
-    fn new(
+    pub fn get_validator_directory(cluster_directory: &Path, index: u32) -> PathBuf {
+        cluster_directory.join(VALIDATORS_DIRECTORY).join(index.to_string())
+    }
+
+    /// Reads and writes no file.
+    pub fn new(
         directory: &Path,
         spec: &ClusterSpec,
         genesis: Genesis,

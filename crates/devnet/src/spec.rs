@@ -7,8 +7,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tiercert_config::Keys;
 use tiercert_types::{
-    Limits, Parameters,
+    Hash, Limits, Parameters,
     development::{Faults, Shaping},
 };
 
@@ -146,6 +147,16 @@ impl ClusterSpec {
             retain_blocks: None,
             archive_count: 0,
         }
+    }
+
+    pub(crate) fn derive_seed(&self, purpose: &[u8]) -> Option<[u8; 32]> {
+        self.seed.map(|seed| Hash::compute(&[&seed.to_be_bytes(), purpose]).0)
+    }
+
+    /// Without a `seed`, each call returns new keys.
+    pub fn derive_keys(&self, index: usize) -> Keys {
+        self.derive_seed(&(index as u64).to_be_bytes())
+            .map_or_else(Keys::generate, |seed| Keys::from_seed(&seed))
     }
 
     pub fn count_genesis_validators(&self) -> usize {

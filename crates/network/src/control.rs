@@ -148,10 +148,7 @@ mod tests {
 
     const SAMPLES: &[Control] = &[
         Control::Hello(Hello { instance_id: 9, max_protocol_version: 6 }),
-        Control::Parameters(ParameterValues {
-            epoch: Epoch(8),
-            values: [1, 2, 3, 4, 5, 6, 7, 8, u64::MAX],
-        }),
+        Control::Parameters(ParameterValues { epoch: Epoch(8), values: [1, 2, 3, 4, 5, 6, 7, 8, u64::MAX] }),
         Control::DuplicateKey(DuplicateKeyReport {
             is_excluded: true,
             other_host: IpAddr::V6(Ipv6Addr::LOCALHOST),

@@ -5,6 +5,7 @@ mod changes;
 mod concurrency;
 mod context;
 mod disk_faults;
+mod dkg;
 pub(crate) mod emulation;
 mod fixed_start;
 mod kill_audit;
@@ -66,6 +67,7 @@ use crate::{
     scenario::Scenario,
     time::{convert_to_seconds, convert_to_us},
 };
+pub use dkg::{DkgResult, run_dkg};
 pub use session::{Session, SessionOptions};
 
 /// With a fixed start time, the genesis time is this long before the warm-up, and no validator starts earlier.
@@ -206,9 +208,7 @@ impl PreparedRun {
         spec.share_width = share_width;
         spec.genesis_time_ms =
             start_time_ms.map_or(agreed_time_ms, |time_ms| time_ms.saturating_sub(MAX_STARTUP_MS));
-        spec.seed = secret.map(|secret| {
-            u128::from_be_bytes(Hash::compute(&[&secret.0, &run_id.to_be_bytes()]).0.as_chunks().0[0])
-        });
+        spec.seed = secret.map(|secret| derive_cluster_seed(&secret, run_id));
         let emulator = scenario.network.is_emulated().then(|| emulation::start_emulator(&plan, spec));
         let network_meter =
             NetworkMeter::new(endpoints.list_route_targets(&plan, host), emulator.transpose()?);
@@ -368,6 +368,10 @@ impl PreparedRun {
 /// Returns a public number that is equal on all hosts of one run.
 fn compute_run_id(seed: u64, time_ms: u64) -> u64 {
     u64::from_be_bytes(Hash::compute(&[&seed.to_be_bytes(), &time_ms.to_be_bytes()]).0.as_chunks().0[0])
+}
+
+fn derive_cluster_seed(secret: &Hash, run_id: u64) -> u128 {
+    u128::from_be_bytes(Hash::compute(&[&secret.0, &run_id.to_be_bytes()]).0.as_chunks().0[0])
 }
 
 fn strip_genesis(mut genesis: Genesis) -> Genesis {

@@ -180,6 +180,14 @@ impl ClusterDirectory {
         self.path.join(PREPARED_FILE).exists()
     }
 
+    /// Returns its path.
+    pub fn create_empty(&self) -> io::Result<&Path> {
+        self.is_owned.set(true);
+        fs::create_dir_all(&self.path)
+            .and_then(|()| empty_directory(&self.path))
+            .map(|()| self.path.as_path())
+    }
+
     pub fn read_secret(&self) -> anyhow::Result<Hash> {
         Ok(tiercert_config::read_json(&self.path.join(SECRET_FILE))?)
     }
@@ -261,8 +269,7 @@ impl ClusterDirectory {
             );
         }
         let write_layout = || {
-            fs::create_dir_all(&self.path)?;
-            empty_directory(&self.path)?;
+            self.create_empty()?;
             let mut spec = spec.clone();
             if let Some((application, accounts)) = spec.application.as_mut().zip(accounts) {
                 let path = application.genesis.insert(self.path.join(APPLICATION_GENESIS_FILE));

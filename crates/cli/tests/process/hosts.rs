@@ -159,3 +159,17 @@ fn joining_host_refuses_a_directory_with_the_results_of_another_sweep() {
         assert_eq!(read_results().unwrap(), expected);
     }
 }
+
+#[test]
+fn hosts_run_dkg_without_an_absent_validator_and_start_its_chain() {
+    let (hosts, _slot) = (Hosts::new(2), ClusterSlot::acquire());
+    let scenario = format!("{SCENARIO}faults = [{{ kind = 'kill', target.count = 1 }}]");
+    fs::write(hosts.workspace.get_path("scenario.toml"), scenario).unwrap();
+    let mut processes = hosts.start_all("dkg scenario.toml");
+    processes.iter_mut().for_each(|process| process.assert_exit(0, "on the slowest"));
+    assert_eq!(processes[0].read_stdout(), processes[1].read_stdout());
+    let result: serde_json::Value = serde_json::from_str(&processes[0].read_stdout()).unwrap();
+    assert_eq!((&result["validators"], &result["absent_count"]), (&4.into(), &1.into()));
+    let log = fs::read_to_string(hosts.workspace.get_path("out1/dkg-1.log")).unwrap();
+    assert!(log.contains("min_attestations is 3 of 4"), "{log}");
+}
