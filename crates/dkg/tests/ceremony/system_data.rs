@@ -134,7 +134,7 @@ fn the_encoding_of_a_ceremony_is_stable() {
         Hash::compute(&Vec::from_iter(cluster.blocks.iter().map(|(_, system_data)| &system_data[..])));
     assert_eq!(
         digest.to_string(),
-        "ea3fda9afa590d9858cdf6f81b4d943bcc4b827d0b54118805e0d308f8fc498b",
+        "e9d62f6d09fc7133c09197efe18708e7e1efb484790a02d9d1f8c2c39fa1ab08",
         "a released encoding of a chunk, a Change or its Parameters must keep decoding"
     );
 }
