@@ -1,0 +1,1 @@
+"""Records what clients of a cluster see under faults, and checks that against the documented promises."""

@@ -1,0 +1,1 @@
+"""Real node processes, each with its own network namespace, disk and clock."""

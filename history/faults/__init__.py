@@ -1,0 +1,1 @@
+"""The faults and the operator procedures that run beside the workload."""

@@ -1,0 +1,82 @@
+"""Decides which faults and procedures overlap."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Awaitable
+
+from history.cluster.cluster import StepError
+from history.cluster.commands import CommandError
+from history.cluster.node import Node
+from history.faults.changes import change_validators
+from history.faults.episodes import EPISODES, Episode, replace_disk
+from history.faults.liar import Liar
+from history.faults.outages import audit_disks, force_handover, partition_validators
+from history.workload.api import Api
+
+OUTAGES = (audit_disks, partition_validators, audit_disks, force_handover)
+# Long enough that the checks of progress and of accepted transactions apply to every node.
+QUIET_PERIOD_S = 8
+
+
+class Schedule:
+    def __init__(self, api: Api, liar: Liar, deceived_followers: list[Node]) -> None:
+        self.api, self.cluster, self.liar = api, api.cluster, liar
+        self.deceived_names = [node.name for node in deceived_followers]
+
+    async def run_step(self, name: str, action: Awaitable[None]) -> None:
+        """Records the step. A failure ends the run, because the cluster's state is then unknown."""
+        start = time.time()
+        try:
+            await action
+        except (CommandError, StepError) as error:
+            self.cluster.record_step(name, start, str(error))
+            raise
+        self.cluster.record_step(name, start)
+
+    async def wait_for_recovery(self) -> None:
+        await self.run_step("recovery", self.cluster.wait_until_ready(self.cluster.nodes))
+
+    async def run_cycles(self) -> None:
+        """Each cycle has a change under faults, more faults, and an outage."""
+        options = self.cluster.options
+        deadline = time.time() + options.duration_s
+        await self.wait_for_recovery()
+        for index in itertools.count():
+            generator = options.create_random(f"cycle {index}")
+            async with asyncio.TaskGroup() as tasks:
+                change = change_validators(self.cluster, options.create_random(f"change {index}"))
+                tasks.create_task(self.run_step("change", change))
+                for _ in range(2):
+                    await self.run_overlapping_faults(generator)
+            await self.wait_for_recovery()
+            await asyncio.sleep(QUIET_PERIOD_S)
+            outage = OUTAGES[index % len(OUTAGES)]
+            await self.run_step(outage.__name__, outage(self.api, generator))
+            await self.wait_for_recovery()
+            if time.time() > deadline:
+                return
+
+    async def run_overlapping_faults(self, generator: random.Random) -> None:
+        """May stop more than f validators, but replaces at most one disk."""
+        cluster = self.cluster
+        followers = [node for node in cluster.nodes if node not in cluster.validators]
+        validators = generator.sample(cluster.validators, generator.randint(1, cluster.fault_bound + 1))
+        has_disk_loss = False
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.liar.tell_lie(self.deceived_names, random.Random(generator.random())))
+            for node in validators + generator.sample(followers, 2):
+                episode = generator.choice(EPISODES)
+                is_unsuited = episode.__name__ == "drain_node" and node in followers
+                if is_unsuited or (episode is replace_disk and (has_disk_loss or node in cluster.archives)):
+                    episode = EPISODES[0]
+                has_disk_loss |= episode is replace_disk
+                tasks.create_task(self.run_episode(episode, node, random.Random(generator.random())))
+        await self.wait_for_recovery()
+
+    async def run_episode(self, episode: Episode, node: Node, generator: random.Random) -> None:
+        await asyncio.sleep(generator.uniform(0, 5))
+        node.is_reserved = True
+        await self.run_step(f"{episode.__name__} {node.name}", episode(self.cluster, node, generator))
+        node.is_reserved = False

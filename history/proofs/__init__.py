@@ -1,0 +1,1 @@
+"""A verifier for docs/encodings.md that shares no code or library with the product."""

@@ -1,0 +1,1 @@
+"""The clients whose requests and responses a record holds."""
