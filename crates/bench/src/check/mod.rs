@@ -1,5 +1,26 @@
 //! Judges a recording against the promises P1 to P5. It shares the signature verifier with clients, and
 //! nothing with the protocol.
+//!
+//! G is the bound of P5 for the run's genesis, and t and f are those of the present epoch. A follower, a joiner before
+//! its epoch and a leaver have the longer bound, and must refuse only while there is no quorum at all. A *halt* is a gap
+//! between blocks that exceeds both G and the block interval plus 10 s or `deadline_ms`, whichever is more. It may be
+//! 5 s longer after an outage.
+//!
+//! # Exemptions
+//!
+//! | Condition | What is not judged |
+//! |---|---|
+//! | `serial` mode | Staleness and halts at the levels full and saved |
+//! | `clock_skew` | The times of slots, by the offset that t validators are ahead. A jump of the slots is neither an outage nor a halt |
+//! | A partition for whose `role` the hosts found different targets | Refusals and halts, since only some of its links are cut. P5 is then unverified |
+//! | A fault that a paused harness applies late | Halts, until that host has ended the fault |
+//! | A pause of the harness of 1 s or more | Halts during it, with packet emulation only. After the last block of an unfinished run, the times between the pauses are judged separately |
+//! | In the lifetime of an accepted transaction: a 429, an outage, or a fault of its node or of a possible upstream | The loss of that transaction |
+//! | `damage_disk` | Store votes for the blocks that it damaged, unless their validator knows of the damage. That disk is not among the f+1 |
+//! | A step of a host's clock, or of its correction beyond the error bounds, such as a late first one | Refusals, halts, the times of slots, stale answers and store votes, from the lower of the two clock readings on. P5 is then unverified, and no limit is met |
+//! | An unsynchronized host | Blocks that its observers see before their slots. P3 is then unverified |
+//! | An emulated link with over 10% loss, or over 1 s of `extra_delay_ms` | Halts, as if the link were cut |
+//! | An incomplete host | Halts after the end of its first history, as if its validators were down |
 
 mod acceptances;
 mod answers;

@@ -11,6 +11,7 @@ pub struct Expect {
     /// The slowest round at level full.
     pub max_round_ms: Option<f64>,
     pub max_full_p99_ms: Option<f64>,
+    /// Rounds that were not saved before the deadline.
     pub max_timeouts: Option<f64>,
     /// The time of the last missed slot, counted from the end of the warm-up.
     pub no_missed_slot_after_s: Option<f64>,
@@ -18,7 +19,9 @@ pub struct Expect {
     pub max_recovery_s: Option<f64>,
     /// From the end of a fault until its targets are ready and at the tip.
     pub max_catch_up_s: Option<f64>,
+    /// The heights that are preliminary but not yet full.
     pub max_backlog: Option<f64>,
+    /// The validators that were blamed for invalid input without a fault.
     pub max_honest_blamed: Option<f64>,
     pub max_transaction_p99_ms: Option<f64>,
     /// Completed divided by scheduled transactions.
@@ -92,6 +95,7 @@ pub struct Expect {
     pub max_disk_growth_ratio: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_rss_growth_ratio: Option<f64>,
+    /// Slots without a block.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_missed_slots: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,4 +1,4 @@
-//! The procedure of `docs/operations.md` after more than f validators have lost their disks.
+//! The procedure of `docs/recovery.md` after more than f validators have lost their disks.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md`, run from the text of that page, and the systemd unit.
+//! The procedures of `docs/operations.md` and `docs/recovery.md`, run from the text of those pages, and the systemd unit.
 
 use std::{fs, net::TcpStream, path::Path, process::Command};
 
@@ -27,7 +27,7 @@ fn read_repository_file(path: &str) -> String {
 
 /// Returns the first shell block after `marker`.
 fn find_commands(marker: &str) -> String {
-    let page = read_repository_file("docs/operations.md");
+    let page = read_repository_file("docs/operations.md") + &read_repository_file("docs/recovery.md");
     let (_, section) = page.split_once(marker).unwrap_or_else(|| panic!("the page lacks {marker:?}"));
     section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0.to_owned()
 }
@@ -175,7 +175,7 @@ fn a_backup_of_the_keys_from_before_a_move_is_restored_as_written() {
 
     operators.stop_node(3);
     operators.run_commands(3, "rm -r /etc/tiercert /var/lib/tiercert && mv backup /etc/tiercert");
-    let page = read_repository_file("docs/operations.md").replace('\n', " ");
+    let page = read_repository_file("docs/recovery.md").replace('\n', " ");
     assert!(page.contains("copy another operator's `genesis.json` and check `listen_address`"));
     operators.run_commands(3, "cp etc-0/genesis.json /etc/tiercert");
     operators.run_commands(

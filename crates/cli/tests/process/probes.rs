@@ -104,8 +104,8 @@ impl TestCluster {
     /// Returns the first line with `text` that a running validator logs. The manual must quote `text`.
     #[track_caller]
     pub fn wait_for_log_line(&self, text: &str) -> String {
-        let manual = include_str!("../../../../docs/operations.md");
-        assert!(manual.contains(&format!("| `{text}` |")), "docs/operations.md does not quote {text:?}");
+        let manual = include_str!("../../../../docs/monitoring.md");
+        assert!(manual.contains(&format!("| `{text}` |")), "docs/monitoring.md does not quote {text:?}");
         wait_for(&format!("a log line with {text:?}"), || {
             let mut logs = self.processes.get_running_indices().into_iter().map(|index| self.read_log(index));
             logs.find_map(|log| log.lines().find(|line| line.contains(text)).map(str::to_owned))

@@ -1,4 +1,4 @@
-//! Restores and moves of data directories, as `docs/operations.md` describes them.
+//! Restores and moves of data directories, as `docs/recovery.md` describes them.
 
 use std::{fs, path::PathBuf, process::Command};
 

@@ -24,6 +24,7 @@ use super::{
 
 /// The largest valid genesis has about 55 MB.
 const MAX_GENESIS_BYTES: usize = 64 << 20;
+/// A failed endpoint is asked again after a delay between these bounds, also while another one is frozen.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The bytes within one hedge delay that postpone the hedge.

@@ -8,6 +8,7 @@ use bytes::{Buf, BufMut, Bytes};
 
 pub const ID_BYTES: usize = 16;
 pub const LENGTH_BYTES: usize = 4;
+/// A larger message goes over TCP, unless it is a stored block.
 pub const MAX_BODY_BYTES: usize = (2 << 20) + (256 << 10);
 /// A stored block is one message, whereas a live one is cut into stripes.
 pub const MAX_STORED_BODY_BYTES: usize = (16 << 20) + (256 << 10);

@@ -27,11 +27,15 @@ const MIN_CAPACITY: f64 = 250e3;
 /// The least capacity that fewer than `MIN_PEER_COUNT` peers can claim.
 const MIN_UNCONFIRMED_CAPACITY: f64 = 4e6;
 const MIN_PEER_COUNT: usize = 3;
+/// The capacity is the median of this many peers' latest reports, so a minority of slow or lying peers does not set it.
 const MAX_REPORT_COUNT: usize = 9;
+/// After this time without a report or congestion, the rate returns to `MAX_RATE`.
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// How long a bottleneck at the sender is remembered, so that a proposer still knows it at its next turn.
 const BOTTLENECK_LIFETIME: Duration = Duration::from_secs(120);
+/// The multiplicative decrease at congestion, as in CUBIC.
 const DECREASE_FACTOR: f64 = 0.7;
+/// Congestion at a minority of the peers leaves this part of the capacity, which protects the messages for the others.
 const MIN_CAPACITY_FRACTION: f64 = 0.25;
 /// After `n` times this duration, the rate has doubled `n * n` times.
 const RATE_DOUBLING_TIME: Duration = Duration::from_secs(8);

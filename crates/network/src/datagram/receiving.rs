@@ -19,6 +19,7 @@ use crate::peer_slot::PeerSlot;
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(15);
 /// A batch of one packet needs no repair once it has arrived, so its acknowledgement can wait for a reply to carry it.
 const SINGLE_PACKET_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(75);
+/// The most packets of no known path that are kept. A peer may open its end of a path first.
 const MAX_EARLY_PACKETS: usize = 256;
 
 impl DatagramTransport {

@@ -17,6 +17,7 @@ const MAX_RACE_INTERVAL: Duration = Duration::from_secs(20);
 const MIN_MARGIN: Duration = Duration::from_millis(50);
 /// This many lost races in sequence are no accident.
 const CONFIRMING_LOSS_COUNT: u32 = 4;
+/// This many lossy samples in sequence, about 2 s, suspend UDP. A shorter loss is left to the pacer.
 const SUSPENDING_SAMPLE_COUNT: usize = 4;
 /// A suspension that follows another within the upper bound lasts twice as long.
 const MIN_SUSPENSION: Duration = Duration::from_secs(5);

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{chain::Chain, keys::Signer, message::Message};
 
+/// From this attempt on, a vote also goes to the collectors. That is late, since each of them then hears from all voters.
 const DIRECT_ATTEMPT: u32 = 3;
 /// Commit votes are repeated for this many heights above the preliminary one, and near the top.
 const REPEATED_HEIGHT_COUNT: u64 = 8;

@@ -18,6 +18,7 @@ use crate::topology::{Subset, Topology};
 /// Connections to this many candidates beyond the holders are opened ahead, and those are probed. With a third of
 /// the validators silent, all of them are on one route in 700.
 pub const STANDBY_COUNT: usize = 5;
+/// The mergers among which a large set divides a certificate's shares, so that their partial sums take little time.
 pub const MERGER_COUNT: usize = 24;
 /// With more mergers, one that fails never leaves all shares at another.
 const SMALL_MERGER_COUNT: usize = 3;

@@ -37,7 +37,7 @@ impl HaltWarning {
                 "finality is halted, and the vote log is lost: this validator votes only after {threshold} others do. \
                  Start every other validator. If more than {fault_bound} show the vote_log `lost`, the chain resumes \
                  only with the last data directories of some, or by `tiercert epoch force`: see \"Resume a halted chain\" \
-                 in docs/operations.md"
+                 in docs/recovery.md"
             );
         } else {
             tracing::warn!(
