@@ -16,7 +16,7 @@ use crate::{
     handshake::Position,
     mempool::Mempool,
     shared::Shared,
-    status::{ExecutionCost, Phase, Status},
+    status::{ExecutionCost, Phase, RECENT_COST_COUNT, Status},
 };
 
 pub(crate) struct Executor<'a> {
@@ -102,6 +102,7 @@ impl Executor<'_> {
         mempool.apply_commit(&input, &std::mem::take(&mut shared.withdrawn_ids.lock()));
 
         let cost = ExecutionCost {
+            app_height,
             transaction_count: vote.execution.transaction_count,
             duration: start_time.elapsed(),
         };
@@ -111,7 +112,10 @@ impl Executor<'_> {
         self.publish_position(|status| {
             status.open_app_height = None;
             status.retain_height = retain_height;
-            status.last_cost = Some(cost);
+            if status.recent_costs.len() == RECENT_COST_COUNT {
+                status.recent_costs.pop_front();
+            }
+            status.recent_costs.push_back(cost);
         });
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What the application's thread reports to the node.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tiercert_types::{ApplicationState, ExecutionVote, MAX_UNCERTIFIED_COUNT};
 
@@ -8,10 +8,13 @@ use crate::interface::Progress;
 
 /// The chain has at most this many uncertified application blocks, so an application that lags more is behind a quorum.
 const MAX_READY_LAG: u64 = MAX_UNCERTIFIED_COUNT;
+/// An observer that lags by more blocks misses the older costs.
+pub(crate) const RECENT_COST_COUNT: usize = 32;
 
 /// What a block took, from the read of the block to the end of Commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExecutionCost {
+    pub app_height: u64,
     pub transaction_count: u32,
     pub duration: Duration,
 }
@@ -44,7 +47,8 @@ pub struct Status {
     pub max_pending_checks: usize,
     /// From the last Commit. 0 asks the node to keep every block.
     pub retain_height: u64,
-    pub last_cost: Option<ExecutionCost>,
+    /// The oldest first. An observer sees only the latest status, and may have missed some blocks.
+    pub recent_costs: VecDeque<ExecutionCost>,
     /// Why the application does not execute, for the operator.
     pub problem: Option<String>,
     /// The failures since the node's start.

@@ -97,8 +97,14 @@ fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_
         drop(sender);
         outcomes.iter().for_each(|outcome| assert_eq!(outcome, Ok(1)));
         node.certify_blocks();
-        durations
-            .extend(node.application.get_status().last_cost.filter(|_| index > 0).map(|cost| cost.duration));
+        durations.extend(
+            node.application
+                .get_status()
+                .recent_costs
+                .pop_back()
+                .filter(|_| index > 0)
+                .map(|cost| cost.duration),
+        );
         node.store_block(block);
     }
     let rate = transactions.len() as f64 / start_time.elapsed().as_secs_f64();

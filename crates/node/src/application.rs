@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream, stream::BoxStream};
 use tiercert_api::{ApplicationHost, Command, Ledger};
+use tiercert_application::Status;
 use tiercert_config::NodeConfig;
 use tiercert_protocol::{ApplicationReport, ExecutionCost};
 use tiercert_types::{ApplicationCounters, FinalBlock, Genesis};
@@ -35,18 +36,62 @@ pub fn watch_reports(host: Option<&ApplicationHost>) -> BoxStream<'static, Appli
     let mut statuses = host.get_application().subscribe_to_status();
     statuses.mark_changed();
     let max_block_gas = host.get_application().get_max_block_gas();
-    let reports = stream::unfold(statuses, move |mut statuses| async move {
+    let reports = stream::unfold((statuses, None), move |(mut statuses, reported_cost)| async move {
         statuses.changed().await.ok()?;
         let status = statuses.borrow_and_update().clone();
-        let last_cost = status.last_cost.map(|cost| ExecutionCost {
-            app_height: status.app_height,
+        let reports = build_reports(&status, reported_cost, max_block_gas);
+        let reported_cost = reports.last().and_then(|report| report.last_cost);
+        Some((stream::iter(reports), (statuses, reported_cost)))
+    });
+    reports.flatten().fuse().boxed()
+}
+
+/// Returns one report for each block after that of `reported_cost`, and at least one.
+fn build_reports(
+    status: &Status,
+    reported_cost: Option<ExecutionCost>,
+    max_block_gas: Option<u64>,
+) -> Vec<ApplicationReport> {
+    let costs = Vec::from_iter(status.recent_costs.iter().map(|cost| {
+        Some(ExecutionCost {
+            app_height: cost.app_height,
             transaction_count: cost.transaction_count,
             duration_us: cost.duration.as_micros() as u64,
-        });
-        Some((
-            ApplicationReport { is_ready: status.is_ready(), votes: status.votes, last_cost, max_block_gas },
-            statuses,
-        ))
-    });
-    reports.fuse().boxed()
+        })
+    }));
+    let new_costs = costs.rsplit(|&cost| cost == reported_cost).next().filter(|costs| !costs.is_empty());
+    let build_report = |&last_cost| ApplicationReport {
+        is_ready: status.is_ready(),
+        votes: status.votes.clone(),
+        last_cost,
+        max_block_gas,
+    };
+    new_costs.unwrap_or(&[reported_cost]).iter().map(build_report).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn late_observer_reports_the_cost_of_each_block_once() {
+        let (mut status, mut reported_cost) = (Status::default(), None);
+        for (new_heights, expected) in
+            [(&[][..], &[0][..]), (&[1], &[1]), (&[2, 3, 4], &[2, 3, 4]), (&[], &[4])]
+        {
+            status.recent_costs.extend(new_heights.iter().map(|&app_height| {
+                tiercert_application::ExecutionCost {
+                    app_height,
+                    transaction_count: 1,
+                    duration: Duration::ZERO,
+                }
+            }));
+            let reports = build_reports(&status, reported_cost, None);
+            let heights = reports.iter().map(|report| report.last_cost.map_or(0, |cost| cost.app_height));
+            assert_eq!(Vec::from_iter(heights), expected);
+            reported_cost = reports.last().unwrap().last_cost;
+        }
+    }
 }

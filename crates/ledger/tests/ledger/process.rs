@@ -70,7 +70,7 @@ fn transfer_of_the_commands_succeeds_and_its_overdraft_is_refused() {
         run("rollback --directory . --app-height 1").unwrap();
     });
     let status = node.wait_until_executed();
-    assert_eq!((status.votes, status.last_cost.unwrap().transaction_count), (votes, 1));
+    assert_eq!((status.votes, status.recent_costs.back().unwrap().transaction_count), (votes, 1));
     node.certify_blocks();
     let certified = node.application.read_results(2).unwrap();
     let proof = get_proof_bytes(run_future(node.application.send_query(build_query(&recipient))).unwrap());

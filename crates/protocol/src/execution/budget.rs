@@ -2,14 +2,16 @@
 //!
 //! Neither is a rule of validity: only the application knows the gas of a transaction, and speeds differ.
 
-use std::{iter::Sum, ops::Add};
+use std::{collections::VecDeque, iter::Sum, ops::Add};
 
-use crate::{interface::ExecutionCost, timeouts::Timeouts};
+use crate::interface::ExecutionCost;
 
 /// The part of the block interval for one execution: 400 ms of 500. The rest is for checks, and for catching up.
 const EXECUTION_PERCENT: u64 = 80;
 /// Submissions are refused while this many full blocks wait. The latest two are usually ordered, and not yet final.
 const BACKLOG_BLOCK_COUNT: u64 = 5;
+/// The overhead is the least of this many samples, because a stall of the disk can slow several blocks in a row.
+const OVERHEAD_SAMPLE_COUNT: usize = 8;
 
 /// What a group of transactions takes of a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,8 +57,8 @@ pub(super) struct Throughput {
     max_transaction_count: Option<u64>,
     /// The count that the previous block with transactions suggests, if that block was too slow.
     slow_estimate: Option<u64>,
-    /// The duration of the latest block that had at most one transaction.
-    overhead_us: u64,
+    /// The durations of the latest blocks that had at most one transaction, the latest first.
+    overheads_us: VecDeque<u64>,
 }
 
 impl Throughput {
@@ -65,15 +67,17 @@ impl Throughput {
     }
 
     /// One slow block may have met a slow sync, so only two lower the limit. Any block that shows more raises it.
-    pub fn record_cost(&mut self, cost: ExecutionCost, timeouts: &Timeouts) {
+    pub fn record_cost(&mut self, cost: ExecutionCost, block_interval_us: u64) {
         if cost.transaction_count <= 1 {
-            self.overhead_us = cost.duration_us;
+            self.overheads_us.truncate(OVERHEAD_SAMPLE_COUNT - 1);
+            self.overheads_us.push_front(cost.duration_us);
         }
         if cost.transaction_count == 0 {
             return;
         }
         // Smaller blocks would not help an application whose empty blocks are slow.
-        let target_us = (timeouts.block_interval_us * EXECUTION_PERCENT / 100).max(2 * self.overhead_us);
+        let overhead_us = self.overheads_us.iter().min().unwrap_or(&0);
+        let target_us = (block_interval_us * EXECUTION_PERCENT / 100).max(2 * overhead_us);
         let estimate = (u64::from(cost.transaction_count) * target_us / cost.duration_us.max(1)).max(1);
         let slow_estimate = (cost.duration_us > target_us).then_some(estimate);
         self.max_transaction_count =
@@ -81,5 +85,26 @@ impl Throughput {
                 Some((previous, latest)) => Some(previous.max(latest)),
                 None => self.max_transaction_count.map(|count| count.max(estimate)),
             };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_constantly_slow_empty_blocks_raise_the_limit() {
+        let mut throughput = Throughput::default();
+        let mut record_blocks = |block_count, transaction_count, duration_ms: u64| {
+            let cost = ExecutionCost { app_height: 1, transaction_count, duration_us: duration_ms * 1000 };
+            (0..block_count).for_each(|_| throughput.record_cost(cost, 500_000));
+            throughput.get_max_transaction_count()
+        };
+        record_blocks(1, 0, 5);
+        assert_eq!(record_blocks(2, 100, 1000), 40);
+        record_blocks(3, 0, 2000);
+        assert_eq!(record_blocks(1, 40, 400), 40);
+        record_blocks(OVERHEAD_SAMPLE_COUNT, 0, 2000);
+        assert_eq!(record_blocks(1, 40, 2400), 66);
     }
 }

@@ -80,7 +80,7 @@ impl Executions {
 
     pub fn set_report(&mut self, report: ApplicationReport, context: &Context) {
         if let Some(cost) = report.last_cost.filter(|_| report.last_cost != self.report.last_cost) {
-            self.throughput.record_cost(cost, &context.timeouts);
+            self.throughput.record_cost(cost, context.timeouts.block_interval_us);
         }
         self.own_votes.retain(|_, signed| report.votes.contains(&signed.vote));
         self.report = report;

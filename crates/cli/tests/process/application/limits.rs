@@ -1,47 +1,57 @@
 //! The limits on a block's gas and execution time, and the drain of a validator that the results need.
 
-use std::{fs, thread, time::Duration};
+use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
 use tiercert_types::{ApplicationState, Level, Transaction};
 
-use super::cluster::{ApplicationCluster, build_transaction};
+use super::cluster::{ApplicationCluster, FOLLOWER, build_transaction};
 use crate::support::*;
 
+/// Single submissions exceed the 80 transactions a second of the slow application only while a request takes under 12 ms.
+const OVERLOAD_BATCH_LENGTH: usize = 20;
+
 impl ApplicationCluster {
-    /// Returns the status of the submission at validator 0.
-    fn submit_transaction(&self, transaction: &Transaction) -> u16 {
-        send_request(&self.get_url(0, "/v1/transactions"), Some(&json!(transaction))).0
+    /// Submits `transactions` in order until validator 0 has accepted all, and returns the number of refusals for overload.
+    fn submit_in_batches(&self, transactions: &[Transaction], batch_length: usize) -> usize {
+        let (mut refusal_count, mut pending) = (0, transactions);
+        while !pending.is_empty() {
+            let batch = json!(pending[..batch_length.min(pending.len())]);
+            let accepted_count = wait_for("an acceptance", || {
+                let (_, body) = send_request(&self.get_url(0, "/v1/transactions/batch"), Some(&batch));
+                let answers = body.as_array().map_or(std::slice::from_ref(&body), Vec::as_slice);
+                refusal_count += answers.iter().filter(|own| own["error"]["code"] == "overloaded").count();
+                Some(answers.iter().take_while(|own| own["error"].is_null()).count())
+                    .filter(|&count| count > 0)
+            });
+            pending = &pending[accepted_count..];
+        }
+        refusal_count
     }
 
-    /// Submits payloads of 20 bytes until `accepted_count` are accepted. Checks that some get 429, and that the accepted
-    /// ones succeed in their order. Returns the transaction counts of their blocks.
+    /// Submits payloads of 20 bytes until `accepted_count` are accepted. Checks that some are refused, and that the
+    /// accepted ones succeed in their order. Returns the transaction counts of their blocks.
     fn apply_overload(&self, prefix: &str, accepted_count: usize) -> Vec<u32> {
-        let (mut refusal_count, mut accepted) = (0, Vec::new());
-        for number in 0..accepted_count {
-            let transaction = build_transaction(&format!("{prefix:10}{number:10}"));
-            wait_for("an acceptance", || {
-                let status = self.submit_transaction(&transaction);
-                refusal_count += usize::from(status == 429);
-                (status == 202).then_some(())
-            });
-            accepted.push(transaction);
-            thread::sleep(Duration::from_millis(1));
-        }
-        assert!(refusal_count > 0);
+        let accepted = Vec::from_iter(
+            (0..accepted_count).map(|number| build_transaction(&format!("{prefix:10}{number:10}"))),
+        );
+        let refusal_count = self.submit_in_batches(&accepted, OVERLOAD_BATCH_LENGTH);
         self.execute_transaction(0, accepted.last().unwrap(), Level::Full);
         let proofs = Vec::from_iter(accepted.iter().map(|own| self.execute_transaction(0, own, Level::Full)));
         assert!(proofs.is_sorted_by_key(|proof| (proof.execution.height, proof.index)));
         let blocks = proofs.chunk_by(|first, second| first.execution.height == second.execution.height);
-        blocks.map(|proofs| proofs[0].execution.transaction_count).collect()
+        let counts = Vec::from_iter(blocks.map(|proofs| proofs[0].execution.transaction_count));
+        assert!(refusal_count > 0, "no submission was refused, with blocks of {counts:?}");
+        counts
     }
 }
 
 #[test]
 fn blocks_keep_to_max_block_gas_and_the_excess_is_refused() {
     let nodes = ApplicationCluster::start_test_application(110);
-    assert_eq!(nodes.submit_transaction(&build_transaction(&"a".repeat(111))), 413);
+    let oversized = json!(build_transaction(&"a".repeat(111)));
+    assert_eq!(nodes.send_with_retries(0, "/v1/transactions", Some(&oversized)).0, 413);
     assert_eq!(
         nodes.execute_transaction(0, &build_transaction(&"a".repeat(110)), Level::Full).result.code,
         0
@@ -57,10 +67,10 @@ fn blocks_keep_to_what_the_application_executes_in_a_slot_and_the_excess_is_refu
     for round in 0..2 {
         let transactions =
             Vec::from_iter((0..60).map(|number| build_transaction(&format!("slow {round} {number}"))));
-        for transaction in &transactions {
-            wait_for("an acceptance", || (nodes.submit_transaction(transaction) == 202).then_some(()));
-        }
-        nodes.execute_transaction(0, &transactions[59], Level::Full);
+        nodes.submit_in_batches(&transactions, transactions.len());
+        // Each proposer has its own limit.
+        (0..FOLLOWER)
+            .for_each(|index| drop(nodes.execute_transaction(index, &transactions[59], Level::Full)));
     }
     let counts = nodes.apply_overload("slow", 300);
     assert!(counts[counts.len() / 2..].iter().all(|&count| count < 32), "{counts:?}");
