@@ -101,12 +101,12 @@ pub enum ResultsError {
     #[error("the results are not certified yet")]
     Uncertified,
     /// The node has not executed the block, has lost the results, or has other results than the certified ones.
-    #[error(
-        "this node does not have the certified results: ask another. A node that has never pruned restores lost ones by a replay, once its application's state is deleted"
-    )]
+    #[error("this node does not have the certified results yet: retry, or ask another node")]
     Missing,
+    #[error("the results do not match the certified results_root")]
+    Mismatch,
     #[error(transparent)]
     Block(#[from] ReadError),
-    #[error("cannot read the results log: {0}")]
+    #[error("cannot use the results log: {0}")]
     Io(#[from] io::Error),
 }

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use tiercert_types::{
-    ApplicationEvent, ApplicationStatus, Execution, ExecutionProof, Hash, ResultProof, SUCCESS_CODE,
-    Transaction, TransactionResult, build_results_tree, merkle,
+    ApplicationEvent, ApplicationStatus, Execution, ExecutionProof, ExecutionVote, Hash, ResultProof,
+    SUCCESS_CODE, Transaction, TransactionResult, UnverifiedResult, build_results_tree, merkle,
 };
 use tokio::{
     sync::{
@@ -41,8 +41,10 @@ const MAX_MEMPOOL_BYTES: usize = 64 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// How long a stop waits for the Commit of the open block, after which an application can serve the node's next process.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The `info` of a result from another node.
+const FETCHED_RESULT_INFO: &str = "omitted: fetched from another node";
 
-/// Dropping it stops the thread and kills a child application. Only that and [`Self::read_results`] block.
+/// Dropping it stops the thread and kills a child application. Only that and the methods on the results log block.
 ///
 /// The futures run on any executor, have no timeout of their own, and may be cancelled.
 pub struct Application {
@@ -226,6 +228,34 @@ impl Application {
             return Err(ResultsError::Missing);
         }
         Ok(CertifiedResults { execution, results, block_events, tree })
+    }
+
+    /// Whether the index of the results log lists `app_height`. It blocks.
+    pub fn has_results(&self, app_height: u64) -> io::Result<bool> {
+        self.shared.results_log.has_record(app_height)
+    }
+
+    /// Stores the `results` that another node has sent, if they are the certified ones of `app_height`. It blocks.
+    ///
+    /// It drops the fields that no hash covers, since the sender could forge them. A replay restores those.
+    pub fn restore_results(
+        &self,
+        app_height: u64,
+        mut results: Vec<TransactionResult>,
+    ) -> Result<(), ResultsError> {
+        if app_height > self.shared.get_progress().certified_app_height {
+            return Err(ResultsError::Uncertified);
+        }
+        let execution = self.shared.node.read_certified_execution(app_height)?;
+        if build_results_tree(&results).get_root() != execution.results_root {
+            return Err(ResultsError::Mismatch);
+        }
+        for result in &mut results {
+            result.unverified = UnverifiedResult { info: FETCHED_RESULT_INFO.into(), ..Default::default() };
+        }
+        // No execution has this `previous_hash`, so a replay replaces the record and no handshake votes for it.
+        let vote = ExecutionVote { previous_hash: Hash::default(), execution };
+        Ok(self.shared.results_log.write_record(&Record { vote, results, block_events: Vec::new() })?)
     }
 
     fn get_queues(&self) -> Result<Queues, RequestError> {

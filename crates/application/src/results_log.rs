@@ -2,7 +2,7 @@
 //!
 //! A segment file covers [`SEGMENT_HEIGHT_COUNT`] heights. It starts with an [`IndexEntry`] for each, and the records
 //! follow in the order of their writes. So heights may be missing or replaced, and a start scans nothing. A torn or
-//! damaged record fails its checksum and counts as missing: results can be recomputed, and other nodes have them.
+//! damaged record fails its checksum and counts as missing: a replay recomputes it, and other nodes have it.
 
 use std::{
     fs::{self, File},
@@ -76,25 +76,39 @@ impl ResultsLog {
         Ok(())
     }
 
-    pub fn read_record(&self, app_height: u64) -> io::Result<Option<Record>> {
-        let (path, mut entry_bytes) = (self.get_segment_path(app_height), [0; INDEX_ENTRY_BYTES as usize]);
-        let read_entry =
+    /// Returns `None` unless the index entry of `app_height` refers to bytes of its segment.
+    fn read_entry(&self, app_height: u64) -> io::Result<Option<(File, IndexEntry)>> {
+        let mut entry_bytes = [0; INDEX_ENTRY_BYTES as usize];
+        let read_bytes =
             |file: File| file.read_exact_at(&mut entry_bytes, get_entry_offset(app_height)).map(|()| file);
-        let file = match File::open(&path).and_then(read_entry) {
+        let file = match File::open(self.get_segment_path(app_height)).and_then(read_bytes) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
                 return Ok(None);
             }
             result => result?,
         };
-        let IndexEntry { offset, length, checksum } = borsh::from_slice(&entry_bytes)?;
-        if length == 0 || length > MAX_RECORD_BYTES || offset.saturating_add(length) > file.metadata()?.len()
-        {
+        let entry @ IndexEntry { offset, length, .. } = borsh::from_slice(&entry_bytes)?;
+        let is_valid = (1..=MAX_RECORD_BYTES).contains(&length)
+            && offset.saturating_add(length) <= file.metadata()?.len();
+        Ok(is_valid.then_some((file, entry)))
+    }
+
+    /// It reads only the index, so the record may still be damaged.
+    pub fn has_record(&self, app_height: u64) -> io::Result<bool> {
+        Ok(self.read_entry(app_height)?.is_some())
+    }
+
+    pub fn read_record(&self, app_height: u64) -> io::Result<Option<Record>> {
+        let Some((file, IndexEntry { offset, length, checksum })) = self.read_entry(app_height)? else {
             return Ok(None);
-        }
+        };
         let mut bytes = vec![0; length as usize];
         file.read_exact_at(&mut bytes, offset)?;
         if checksum != self.compute_checksum(app_height, &bytes) {
-            tracing::debug!("the results of app_height {app_height} in {} are damaged", path.display());
+            tracing::debug!(
+                "the results of app_height {app_height} in {} are damaged",
+                self.directory.display()
+            );
             return Ok(None);
         }
         borsh::from_slice(&bytes).map(Some)

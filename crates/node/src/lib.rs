@@ -13,6 +13,7 @@
 //! | `keys` | decodes the keys of the next epoch, once |
 //! | `http` | the client API, the operator's [`control`] socket, the gateway and a leaver's transactions |
 //! | `application`, `results` | execute blocks in the application, and store its results |
+//! | `results-repair` | fetches lost results from other nodes |
 //! | `allocator` | returns freed memory to the kernel |
 
 #[cfg(target_env = "gnu")]
@@ -40,6 +41,7 @@ mod peer_service;
 mod peers;
 mod pruning;
 mod record_stream;
+mod results_repair;
 mod roles;
 mod scrub;
 mod state_sync;
@@ -64,6 +66,7 @@ use crate::{
     follower::run_follower,
     node::Node,
     peer_service::{PeerService, start_network},
+    results_repair::start_results_repair,
     roles::run_roles,
     store::open_store,
     upstreams::Upstreams,
@@ -114,12 +117,15 @@ pub fn run(config_path: &Path) -> Result<()> {
                 Some(index) => tracing::info!(%index, height, %api, "validator started"),
                 None => tracing::info!(height, %api, ?upstreams, "follower started"),
             }
-            PeerService::start(&node, network, epochs)
-                .and_then(|mut service| run_roles(&mut node, &mut channels, &mut service))
+            PeerService::start(&node, network, epochs).and_then(|mut service| {
+                start_results_repair(&node, Some(service.gateway.clone()))?;
+                run_roles(&mut node, &mut channels, &mut service)
+            })
         }
         None => {
             tracing::info!(height, %api, ?upstreams, "follower started");
-            run_follower(&mut node, &mut channels, None).map(drop)
+            start_results_repair(&node, None)
+                .and_then(|()| run_follower(&mut node, &mut channels, None).map(drop))
         }
     };
     drop(channels);

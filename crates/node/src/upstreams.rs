@@ -86,6 +86,17 @@ impl Upstreams {
         }
     }
 
+    pub fn open_results_page(
+        &self,
+        index: usize,
+        app_heights: &[u64],
+    ) -> BoxStream<'_, Result<Bytes, Failure>> {
+        match self.select_upstream(index) {
+            Upstream::Url(endpoints, index) => endpoints.open_results_page(index, app_heights),
+            Upstream::Peer(gateway, index) => gateway.open_results_page(index, app_heights),
+        }
+    }
+
     pub async fn post_nonce(
         &self,
         index: usize,

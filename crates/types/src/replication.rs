@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Aggregate, Block, EpochStart, FinalBlock, FullCertificate, Hash, Height, MAX_BLOCK_BYTES,
-    SavedCertificate,
+    SavedCertificate, TransactionResult,
 };
 
 /// The limit of a stored record, which holds the largest block or the keys of the largest epoch.
@@ -107,6 +107,12 @@ pub struct StreamRequest {
     #[cfg_attr(feature = "openapi", param(value_type = Option<u64>))]
     pub epoch: crate::Epoch,
 }
+
+/// The most heights in one `GET /v1/replication/results`.
+pub const MAX_RESULTS_HEIGHT_COUNT: usize = 64;
+
+/// The response of `GET /v1/replication/results`, not yet verified: each `app_height` with the results of its block.
+pub type ResultsPage = Vec<(u64, Vec<TransactionResult>)>;
 
 /// The body of `POST /v1/replication/nonces`.
 #[derive(Serialize, Deserialize)]

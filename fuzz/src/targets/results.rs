@@ -1,6 +1,7 @@
 //! A segment of an application's results log. See also `constant-checksum`.
 //!
-//! The input is the start of the segment's index, and then its records. The rest of the index is zeros.
+//! The input is the start of the segment's index, and then its records. The rest of the index is zeros. It is also
+//! decoded as a page of results from another node.
 
 use std::{fs, os::unix::fs::FileExt};
 
@@ -8,7 +9,7 @@ use tempfile::TempDir;
 use tiercert_application::testing::{Record, ResultsLog};
 use tiercert_types::{
     ApplicationEvent, ByteArray, Execution, ExecutionVote, Hash, Height, TransactionResult,
-    build_results_tree,
+    build_results_tree, replication::ResultsPage,
 };
 
 use super::Target;
@@ -44,11 +45,17 @@ impl Target for ResultsTarget {
             let segment = fs::read(directory.path().join(SEGMENT_FILE)).unwrap();
             [&segment[..FUZZED_INDEX_BYTES], &segment[INDEX_BYTES..]].concat()
         };
-        (0..HEIGHT_COUNT).map(append_record).collect()
+        let page: ResultsPage = vec![(2, create_record(2, CHAIN_ID).results)];
+        (0..HEIGHT_COUNT).map(append_record).chain([borsh::to_vec(&page).unwrap()]).collect()
     }
 
     /// Whatever the segment held, a record that is written must then be read.
     fn run_input(&self, input: &[u8]) -> bool {
+        if let Ok(page) = borsh::from_slice::<ResultsPage>(input) {
+            page.iter().for_each(|(_, results)| drop(build_results_tree(results)));
+            assert_eq!(borsh::to_vec(&page).unwrap(), input);
+            return true;
+        }
         let directory = TempDir::new().unwrap();
         let (index, records) = input.split_at(input.len().min(FUZZED_INDEX_BYTES));
         let file = fs::File::create(directory.path().join(SEGMENT_FILE)).unwrap();

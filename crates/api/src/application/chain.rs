@@ -51,6 +51,14 @@ impl ApplicationChain {
         Ok(self.load_metadata(self.ledger.reader.get_earliest_height())?.counters)
     }
 
+    /// Only its parent shows that a block is the first with its `app_height`, so the earliest block counts only as height 1.
+    pub fn find_first_retained_app_height(&self) -> Result<u64> {
+        match self.ledger.reader.get_earliest_height() {
+            Height(1) => Ok(self.initial_height),
+            _ => Ok(self.load_earliest_counters()?.app_height + 1),
+        }
+    }
+
     pub fn get_initial_height(&self) -> u64 {
         self.initial_height
     }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod checks;
+mod lost_results;
 mod results;
 
 use std::{collections::BTreeSet, io, sync::Arc};
@@ -11,8 +12,11 @@ use tiercert_application::{Application, Options, Progress};
 use tiercert_types::{ApplicationCounters, ApplicationState, Height};
 use tokio::sync::mpsc;
 
-use self::chain::ApplicationChain;
-pub(crate) use self::results::Results;
+use self::{
+    chain::ApplicationChain,
+    lost_results::{find_unlisted_heights, get_last_result_height},
+};
+pub(crate) use self::{lost_results::encode_results_page, results::Results};
 use crate::{
     command::Command,
     error::{ErrorCode, Result},
@@ -79,6 +83,22 @@ impl ApplicationHost {
         let counters =
             self.chain.load_earliest_counters().map_err(|error| io::Error::other(error.to_string()))?;
         self.application.delete_results_below(counters.app_height)
+    }
+
+    /// Returns the heights of executed and certified blocks whose results a client has failed to read since the last call.
+    pub fn take_unreadable_result_heights(&self) -> BTreeSet<u64> {
+        self.results.lost_results.take_heights()
+    }
+
+    /// Returns some heights of retained blocks without results, from `*next_app_height` on, and advances that past them.
+    /// The set is empty at the last block that is executed and certified. It blocks.
+    pub fn find_missing_result_heights(&self, next_app_height: &mut u64) -> BTreeSet<u64> {
+        let last_height = get_last_result_height(&self.application);
+        let Ok(first_height) = self.chain.find_first_retained_app_height() else { return BTreeSet::new() };
+        let heights =
+            find_unlisted_heights(&self.application, first_height.max(*next_app_height)..=last_height);
+        *next_app_height = (heights.last().unwrap_or(&last_height) + 1).max(*next_app_height);
+        heights
     }
 
     pub(crate) fn ensure_ready(&self) -> Result<()> {

@@ -10,7 +10,10 @@ use tiercert_application::{Application, CertifiedResults, Status};
 use tiercert_types::{ExecutionProof, Hash, Height, IdHasher, Level, ResultProof};
 use tokio::sync::OnceCell;
 
-use super::chain::{ApplicationChain, BlockMetadata};
+use super::{
+    chain::{ApplicationChain, BlockMetadata},
+    lost_results::LostResults,
+};
 use crate::{
     error::{ErrorCode, Result},
     history::History,
@@ -77,13 +80,20 @@ pub(crate) struct Results {
     application: Arc<Application>,
     chain: Arc<ApplicationChain>,
     jobs: JobQueue,
+    pub(super) lost_results: Arc<LostResults>,
     /// By `app_height`. The least recently used entry is first.
     cache: Mutex<VecDeque<(u64, ResultsCell)>>,
 }
 
 impl Results {
     pub(super) fn new(application: Arc<Application>, chain: Arc<ApplicationChain>) -> Self {
-        Self { application, chain, jobs: JobQueue::new("result reads"), cache: Mutex::default() }
+        Self {
+            application,
+            chain,
+            jobs: JobQueue::new("result reads"),
+            lost_results: Arc::default(),
+            cache: Mutex::default(),
+        }
     }
 
     /// Returns the metadata of a published `height`.
@@ -146,11 +156,12 @@ impl Results {
         progress.ensure_reached(height, Level::Preliminary)?;
         let app_height = self.get_metadata(height).await?.counters.app_height;
         self.ensure_certified(app_height, progress)?;
-        let (application, chain) = (self.application.clone(), self.chain.clone());
+        let (application, chain, lost_results) =
+            (self.application.clone(), self.chain.clone(), self.lost_results.clone());
         let job = move || {
             let certification =
                 Certification { app_height, metadata: chain.find_certifying_block(app_height)? };
-            let certified = application.read_results(app_height).map_err(|error| {
+            let certified = lost_results.read_results(&application, app_height).map_err(|error| {
                 ErrorCode::Syncing.with_message(format!("app_height {app_height} is unavailable: {error}"))
             })?;
             let indices = certified.results.iter().map(|result| result.id).zip(0..).collect();

@@ -76,6 +76,7 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
             .routes(routes!(application::get_execution))
             .routes(routes!(application::get_latest_execution))
             .routes(routes!(application::query_application))
+            .routes(routes!(state_sync::get_results_page))
             .routes(routes!(state_sync::list_snapshots))
             .routes(routes!(state_sync::get_snapshot_chunk));
     }

@@ -1,4 +1,4 @@
-//! The routes from which `sync-state` reads snapshots and ceremonies.
+//! The routes from which other nodes read snapshots, results and ceremonies.
 
 use axum::{
     Json,
@@ -8,11 +8,14 @@ use axum::{
 };
 use bytes::Bytes;
 use tiercert_application::abci::messages::RequestLoadSnapshotChunk;
-use tiercert_types::{CeremonyBlock, Epoch, Height, Level, SnapshotInfo};
+use tiercert_types::{
+    CeremonyBlock, Epoch, Height, Level, SnapshotInfo, replication::MAX_RESULTS_HEIGHT_COUNT,
+};
 use tokio::time::{Duration, timeout};
 
 use super::support::{Api, PathResult};
 use crate::{
+    application::encode_results_page,
     budget::attach_guard,
     error::{ApiError, ErrorCode, Result},
     jobs::MAX_READ_DELAY,
@@ -63,6 +66,24 @@ pub(super) async fn get_snapshot_chunk(
     let ((height, format, chunk), application) = (path?.0, &api.get_application()?.application);
     let request = RequestLoadSnapshotChunk { height, format, chunk };
     build_binary_response(&api, wait_for_application(application.load_snapshot_chunk(request)).await?)
+}
+
+/// Get the certified results of some blocks, for a node that has lost them.
+#[utoipa::path(get, path = "/v1/replication/results/{app_heights}", tag = "replication",
+    params(("app_heights" = String, Path, description = "Up to 64 heights, separated by commas")),
+    responses((status = 200, content_type = "application/octet-stream", body = String,
+        description = "A Borsh list of heights and their results. It skips those that the node lacks, and ends after 1 MiB")))]
+pub(super) async fn get_results_page(State(api): Api, path: PathResult<String>) -> Result<Response> {
+    let app_heights: Option<Vec<u64>> = path?.0.split(',').map(|text| text.parse().ok()).collect();
+    let app_heights =
+        app_heights.filter(|heights| heights.len() <= MAX_RESULTS_HEIGHT_COUNT).ok_or_else(|| {
+            ErrorCode::InvalidRequest.with_message(format!(
+                "app_heights must be 1 to {MAX_RESULTS_HEIGHT_COUNT} numbers, separated by commas"
+            ))
+        })?;
+    let application = api.get_application()?.application.clone();
+    let job = move || Ok(encode_results_page(&application, &app_heights));
+    build_binary_response(&api, api.result_list_jobs.run_job_within(MAX_READ_DELAY, job).await?.into())
 }
 
 /// Get the state from which a node evaluates the changes of an epoch.

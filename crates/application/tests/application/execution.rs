@@ -208,3 +208,33 @@ fn replay_repairs_damaged_results_and_does_not_grow_the_log() {
         assert_eq!(node.application.read_results(2).unwrap().results, expected);
     }
 }
+
+#[test]
+fn only_certified_results_of_another_node_are_stored_and_a_replay_restores_their_logs() {
+    let (mut node, mock) = start_node();
+    store_block(&node, &["0"]);
+    store_block(&node, &["1", "2"]);
+    node.certify_blocks();
+    let [other_results, expected] =
+        [1, 2].map(|height| node.application.read_results(height).unwrap().results);
+    node = node.restart(|options| fs::remove_dir_all(&options.results_directory).unwrap());
+    node.wait_until_executed();
+
+    let (mut forged, mut reordered) = (expected.clone(), expected.clone());
+    forged[0].code += 1;
+    reordered.reverse();
+    for results in [forged, reordered, other_results, expected[..1].into(), Vec::new()] {
+        assert!(matches!(node.application.restore_results(2, results), Err(ResultsError::Mismatch)));
+    }
+    assert!(matches!(node.application.restore_results(3, expected.clone()), Err(ResultsError::Uncertified)));
+    assert!(!node.application.has_results(2).unwrap());
+
+    let mut fetched = expected.clone();
+    fetched[0].unverified.log = "forged".into();
+    node.application.restore_results(2, fetched).unwrap();
+    let stored = node.application.read_results(2).unwrap().results;
+    assert_eq!((stored[0].compute_hash(), &*stored[0].unverified.log), (expected[0].compute_hash(), ""));
+    node = node.restart(|_| mock.restart_from(State::default()));
+    node.wait_until_executed();
+    assert_eq!(node.application.read_results(2).unwrap().results, expected);
+}

@@ -24,7 +24,21 @@ impl Endpoints {
     ) -> BoxStream<'_, Result<Bytes, Failure>> {
         let end = to_height.map_or(String::new(), |height| format!("&to_height={height}"));
         let path = format!("/v1/replication/stream?from_height={from_height}&epoch={epoch}{end}");
-        let chunks = send_request(self.list[endpoint_index].get(&path)).map_ok(|response| {
+        self.open_body(endpoint_index, &path)
+    }
+
+    /// Returns the chunks of an encoded `ResultsPage`. It has no timeout.
+    pub fn open_results_page(
+        &self,
+        endpoint_index: usize,
+        app_heights: &[u64],
+    ) -> BoxStream<'_, Result<Bytes, Failure>> {
+        let list = Vec::from_iter(app_heights.iter().map(u64::to_string)).join(",");
+        self.open_body(endpoint_index, &format!("/v1/replication/results/{list}"))
+    }
+
+    fn open_body(&self, endpoint_index: usize, path: &str) -> BoxStream<'_, Result<Bytes, Failure>> {
+        let chunks = send_request(self.list[endpoint_index].get(path)).map_ok(|response| {
             futures::stream::try_unfold(response, |mut response| async move {
                 Ok(response.chunk().await?.map(|chunk| (chunk, response)))
             })

@@ -121,7 +121,19 @@ impl GatewayClient {
 
     pub fn open_stream(&self, index: usize, request: StreamRequest) -> BoxStream<'_, Result<Bytes, Failure>> {
         let StreamRequest { from_height, to_height, epoch } = request;
-        let state = (self.allocate_key(index), Request::OpenStream { from_height, to_height, epoch });
+        self.read_stream(index, Request::OpenStream { from_height, to_height, epoch })
+    }
+
+    pub fn open_results_page(
+        &self,
+        index: usize,
+        app_heights: &[u64],
+    ) -> BoxStream<'_, Result<Bytes, Failure>> {
+        self.read_stream(index, Request::OpenResults(app_heights.into()))
+    }
+
+    fn read_stream(&self, index: usize, first_request: Request) -> BoxStream<'_, Result<Bytes, Failure>> {
+        let state = (self.allocate_key(index), first_request);
         futures::stream::try_unfold(state, move |(key, request)| async move {
             let key = key?;
             match self.send_request(key, request, READ_TIMEOUT).await? {

@@ -6,12 +6,16 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tiercert_client::{Endpoints, Failure};
 use tiercert_network::Priority;
 use tiercert_protocol::follower::gateway::{Answer, Packet, Request};
-use tiercert_types::{ClientId, Hash, PeerId, replication::StreamRequest};
+use tiercert_types::{
+    ClientId, Hash, PeerId,
+    replication::{MAX_RESULTS_HEIGHT_COUNT, StreamRequest},
+};
 use tokio::{
     runtime::Handle,
     sync::{Notify, mpsc},
@@ -91,7 +95,7 @@ impl GatewayServer {
     }
 
     /// Returns the encoded refusal, if `request` exceeds a limit or reads an ended stream.
-    pub fn handle_request(self: &Arc<Self>, peer: PeerId, id: u64, request: Request) -> Option<bytes::Bytes> {
+    pub fn handle_request(self: &Arc<Self>, peer: PeerId, id: u64, request: Request) -> Option<Bytes> {
         let refuse = |code: &str| Packet::Answer { id, answer: Answer::Failed { code: code.into() } };
         let mut open_requests = self.open_requests.lock();
         if request == Request::ReadStream {
@@ -127,8 +131,12 @@ impl GatewayServer {
     ) -> Result<Answer, Failure> {
         Ok(match request {
             Request::OpenStream { from_height, to_height, epoch } => {
-                self.relay_stream(peer, id, StreamRequest { from_height, to_height, epoch }, reads).await?;
-                Answer::StreamBytes(Vec::new())
+                let request = StreamRequest { from_height, to_height, epoch };
+                self.relay_stream(peer, id, self.own_api.open_replication_stream(0, request), reads).await?
+            }
+            Request::OpenResults(mut app_heights) => {
+                app_heights.truncate(MAX_RESULTS_HEIGHT_COUNT);
+                self.relay_stream(peer, id, self.own_api.open_results_page(0, &app_heights), reads).await?
             }
             Request::ReadStream => unreachable!("a read opens no request"),
             Request::Nonce(nonce) => {
@@ -152,14 +160,15 @@ impl GatewayServer {
         })
     }
 
+    /// Returns the answer that ends the stream.
     async fn relay_stream(
         &self,
         peer: PeerId,
         id: u64,
-        request: StreamRequest,
+        chunks: BoxStream<'_, Result<Bytes, Failure>>,
         reads: &Notify,
-    ) -> Result<(), Failure> {
-        let mut chunks = self.own_api.open_replication_stream(0, request).fuse();
+    ) -> Result<Answer, Failure> {
+        let mut chunks = chunks.fuse();
         let mut bytes = Vec::new();
         while let Some(chunk) = timeout(REQUEST_TIMEOUT, chunks.next()).await.map_err(|_| Failure::Timeout)? {
             bytes.extend_from_slice(&chunk?);
@@ -174,7 +183,7 @@ impl GatewayServer {
             let read = pause.then(|()| reads.notified());
             timeout(READER_TIMEOUT, read).await.map_err(|_| Failure::Timeout)?;
         }
-        Ok(())
+        Ok(Answer::StreamBytes(Vec::new()))
     }
 }
 

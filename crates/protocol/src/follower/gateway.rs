@@ -22,6 +22,8 @@ pub enum Request {
     Submit(Vec<Transaction>),
     /// An encoded `ChunkBatch`.
     Chunks(Vec<u8>),
+    /// Opens the results of these `app_height` values, as a stream.
+    OpenResults(Vec<u64>),
 }
 
 #[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -170,6 +170,47 @@ fn lost_data_directory_repeats_no_block_and_loses_no_result() {
 }
 
 #[test]
+fn lost_and_damaged_results_are_fetched_while_one_node_has_them() {
+    let mut nodes = ApplicationCluster::start_test_application(-1);
+    let transaction = build_transaction("old");
+    let proof = nodes.execute_transaction(0, &transaction, Level::Saved);
+    let path = format!("/v1/blocks/{}/results/{}", proof.execution.height, proof.result.id);
+    (0..=FOLLOWER).for_each(|index| drop(nodes.execute_transaction(index, &transaction, Level::Saved)));
+
+    // Only validator 3 keeps the result. The index of validator 2 still lists it.
+    nodes.cluster.processes.kill_all();
+    [0, 1, FOLLOWER].iter().for_each(|&index| fs::remove_dir_all(nodes.get_path(index, "results")).unwrap());
+    let segment_path = nodes.get_path(2, &format!("results/{:020}.results1", 0));
+    let mut segment = fs::read(&segment_path).unwrap();
+    let offset = segment.windows(32).position(|bytes| bytes == proof.result.id.0).unwrap();
+    segment[offset] ^= 1;
+    fs::write(segment_path, segment).unwrap();
+    // An application above the certified height would wait for its lost results, which three others must then certify.
+    for index in [0, 1] {
+        let blocks_path = nodes.get_path(index, "application/blocks");
+        let blocks = fs::read_to_string(&blocks_path).unwrap();
+        let certified = blocks.split_inclusive('\n').take(proof.execution.app_height as usize);
+        fs::write(blocks_path, String::from_iter(certified)).unwrap();
+    }
+    nodes.cluster.restart(&[0, 1, 2, 3, FOLLOWER]);
+
+    // No client has asked for the result before its last original is gone.
+    wait_for("the repair", || nodes.read_log(0).contains("fetched the results of").then_some(()));
+    nodes.cluster.processes.kill(&[3]);
+    for index in [0, 1, 2, FOLLOWER] {
+        let fetched =
+            nodes.verify_result(nodes.send_with_retries(index, &path, None), &transaction, Level::Full);
+        assert_eq!(fetched.result.unverified.info, "omitted: fetched from another node");
+    }
+    for app_heights in ["x".into(), "1,".into(), ["1"; 65].join(",")] {
+        assert_eq!(
+            send_request(&nodes.get_url(0, &format!("/v1/replication/results/{app_heights}")), None).0,
+            400
+        );
+    }
+}
+
+#[test]
 fn resent_transaction_that_becomes_final_during_its_check_is_not_rejected() {
     let nodes = ApplicationCluster::start_test_application(-1);
     let (transaction, marker) = (build_transaction("resent"), nodes.get_path(1, "application/delaying"));

@@ -243,6 +243,10 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
         status.application.as_ref().unwrap().state == ApplicationState::Ready
     });
     assert!(chain.workspace.run(&query).contains("e803000000000000"));
+    let results_url = format!("{}/v1/blocks/{}/results", chain.get_url(4), earliest_height + 1);
+    wait_for("results that precede the snapshot", || {
+        (send_request(&results_url, None).0 == 200).then_some(())
+    });
     chain.change_members(&[1, 2, 3, 4], "");
 
     // Blocks and results then need both nodes that have skipped the history.
