@@ -9,7 +9,7 @@ mod forgery;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use tiercert_protocol::{ChainIdentity, Hop, LaneMessage, Message, NodeIdentity, Output, Validator};
+use tiercert_protocol::{ChainIdentity, LaneMessage, Message, NodeIdentity, Output, Validator};
 use tiercert_types::{EpochInfo, ValidatorIndex, development::Faults};
 
 use crate::{equivocation::Equivocator, forgery::Forger};
@@ -27,7 +27,6 @@ pub struct FaultInjector {
 fn is_withheld(message: &Message, index: ValidatorIndex) -> bool {
     match message {
         Message::Stripes { proposal, .. } => proposal.header.get_proposer() != index,
-        Message::Transactions { hop, .. } => matches!(hop, Hop::Region | Hop::Direct),
         Message::Lane(LaneMessage::Stripes(_) | LaneMessage::Offer { .. })
         | Message::Votes(_)
         | Message::Certificate(_)

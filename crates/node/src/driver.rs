@@ -7,12 +7,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use tiercert_api::{Command, Submission};
+use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Priority};
 use tiercert_protocol::{Envelope, Input, Output, Supervisor, SyncId, Validator};
 use tiercert_types::{
-    PeerId, Record, Refusal,
+    PeerId, Record,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
 };
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ use crate::{
     force::ForceRequests,
     node::{Channels, Node},
     peer_service::PeerService,
+    submissions::SubmissionRequests,
     worker::Worker,
 };
 
@@ -45,6 +46,7 @@ pub struct Driver<'a> {
     pub worker: Worker,
     pub drain_requests: DrainRequests,
     pub force_requests: ForceRequests,
+    pub submission_requests: SubmissionRequests,
     /// See [`Completion::EpochEnded`].
     pub has_epoch_ended: bool,
 }
@@ -207,6 +209,7 @@ impl Driver<'_> {
         }
         self.node.log.flush();
         let Some(validator) = self.supervisor.get_validator_mut() else { return };
+        self.submission_requests.send_replies(validator);
         self.node.nonce_requests.send_replies(|| validator.take_nonce_receipt());
         self.node.publish_health(validator.get_health(), validator.get_ready_until_us());
     }
@@ -270,20 +273,9 @@ impl Driver<'_> {
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit { submissions, client, reply, .. } => {
-                let mut validator = self.supervisor.get_validator_mut().ok_or(Refusal::Syncing);
-                let admissions = submissions.into_iter().map(|Submission { id, transaction, gas_wanted }| {
-                    let admission = validator.as_mut().map_err(|refusal| *refusal)?.submit(
-                        id,
-                        transaction,
-                        gas_wanted,
-                        client,
-                    );
-                    // A later transaction may depend on this one, as by its nonce.
-                    admission.inspect_err(|&refusal| validator = Err(refusal))
-                });
-                let _ = reply.send(admissions.collect());
-            }
+            Command::Submit { submissions, client, reply, .. } => self
+                .submission_requests
+                .submit_transactions(submissions, client, reply, self.supervisor.get_validator_mut()),
             Command::RelayNonce { nonce, reply } => {
                 let Some(validator) = self.supervisor.get_validator_mut() else { return };
                 validator.relay_nonce(nonce, self.node.clock.read());

@@ -46,6 +46,7 @@ mod roles;
 mod scrub;
 mod state_sync;
 mod store;
+mod submissions;
 mod threads;
 mod ticker;
 mod upstreams;

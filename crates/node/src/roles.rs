@@ -71,6 +71,7 @@ fn run_validator(
         faults: None,
         drain_requests: DrainRequests::default(),
         force_requests: Default::default(),
+        submission_requests: Default::default(),
         worker: Worker::start(info.epoch, node.completion_sender.clone())?,
         has_epoch_ended: false,
         service,

@@ -46,7 +46,7 @@ pub enum Account {
     PeriodicSurveys,
     /// The checks of invalid shares, whose cost grows with `share_width`. A refused peer's shares are dropped.
     InvalidShares,
-    /// Transactions that were held, final or dropped before a block took them. A refused peer's are dropped unread.
+    /// Transactions that a source or a proposer has dropped. A refused peer's are dropped unread.
     Transactions,
     /// Relaying, signing and verifying a witness's evidence for a starter that does not reach it.
     Evidence,

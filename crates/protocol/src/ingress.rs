@@ -9,8 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, Certificate, MAX_APP_HASH_BYTES, MAX_PAYLOAD_BYTES, MAX_UNCERTIFIED_COUNT,
-    ValidatorIndex,
+    Aggregate, Bitmap, Block, Certificate, MAX_APP_HASH_BYTES, MAX_UNCERTIFIED_COUNT, ValidatorIndex,
 };
 
 use crate::{
@@ -170,9 +169,6 @@ impl Ingress<'_> {
                     && request.part.is_subset(&request.contributors)
                     && !request.part.is_empty()
             }
-            Message::Transactions { transactions, .. } => {
-                transactions.iter().all(|(_, transaction)| transaction.payload.len() <= MAX_PAYLOAD_BYTES)
-            }
             Message::Stripes { proposal, stripes, announced, .. } => {
                 proposal.header.get_epoch() == self.config.epoch
                     && proposal.header.get_proposer().as_usize() < *validator_count
@@ -229,9 +225,9 @@ impl Ingress<'_> {
         let topology = &self.config.topology;
         let is_in_shard_of = |member, other| topology.get_shard(member) == topology.get_shard(other);
         match message {
-            Message::Vote { is_direct: false, .. }
-            | Message::Nonce { hop: Hop::Shard, .. }
-            | Message::Transactions { hop: Hop::Shard, .. } => self.config.is_shard_member(sender),
+            Message::Vote { is_direct: false, .. } | Message::Nonce { hop: Hop::Shard, .. } => {
+                self.config.is_shard_member(sender)
+            }
             Message::Votes(votes) if self.config.is_region_member(sender) => {
                 votes.aggregate.signers.iter_validators().all(|signer| is_in_shard_of(signer, sender))
             }
@@ -340,16 +336,11 @@ impl Ingress<'_> {
             }
             Message::HeldShares { block_id, owners } => Message::HeldShares { block_id, owners },
             Message::PartialSum { block_id, attempt, sum } => Message::PartialSum { block_id, attempt, sum },
-            Message::Transactions { transactions, hop } => Message::Transactions { transactions, hop },
             // The lanes verify a batch, once they know that it is needed.
             Message::Lane(message) => Message::Lane(message),
-            Message::SpaceClaim => Message::SpaceClaim,
             Message::Shutdown => Message::Shutdown,
             Message::DrainAnnouncement => Message::DrainAnnouncement,
             Message::DrainObjection => Message::DrainObjection,
-            Message::BlockLimit { body_bytes } => Message::BlockLimit { body_bytes },
-            Message::DiskRate { bytes_per_ms } => Message::DiskRate { bytes_per_ms },
-            Message::CatchUpLimit { body_bytes } => Message::CatchUpLimit { body_bytes },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::EvidenceRequest(request) => Message::EvidenceRequest(request),
@@ -426,7 +417,6 @@ impl Ingress<'_> {
             layout,
             transits,
             absent,
-            region_limit,
             evidence,
             execution_certificates,
             signature,
@@ -442,7 +432,6 @@ impl Ingress<'_> {
             layout,
             transits,
             absent,
-            region_limit,
             evidence,
             execution_certificates,
             signature,

@@ -213,3 +213,18 @@ impl<Peer> Output<Peer> {
         }
     }
 }
+
+/// Identifies a submission to the driver, which chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub request_id: u64,
+    pub index: usize,
+}
+
+/// The result of a submission that is not refused at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Accepted,
+    /// It waits for credit. [`Validator::take_decision`](crate::Validator::take_decision) returns its result within 2 s.
+    Deferred,
+}

@@ -56,14 +56,16 @@ mod validator;
 pub use coding::{StripeLayout, StripeSet};
 pub use forced_handover::ForceError;
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
-pub use interface::{ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId};
+pub use interface::{
+    Admission, ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId, Ticket,
+};
 pub use job::{Job, JobResult};
 pub use message::{
     Acknowledgement, AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockParts, Condition, Cut, CutPart,
     EvidenceRequest, Fact, FullProof, Hop, LaneEntry, LaneMessage, MAX_ANSWER_BYTES, MergeRequest, Message,
-    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route,
-    RoutedMessage, Scope, Segment, ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution,
-    SurveyOptions, SurveyStep, Transit, VerifiedMessage,
+    NoncePath, Progress, Proposal, QueryReason, RecoveryResponse, RequestKind, Route, RoutedMessage, Scope,
+    Segment, ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, SurveyOptions, SurveyStep,
+    Transit, VerifiedMessage,
 };
 pub use next_epoch::NextEpoch;
 pub use staleness::get_nonce_wait_us;

@@ -22,7 +22,7 @@ use tiercert_crypto::{CheckedShare, Hint, Share};
 use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
     Aggregate, Bitmap, Block, Certificate, Epoch, ExecutionVote, FinalBlock, FullCertificate, Hash, Header,
-    Height, MAX_BLOCK_BYTES, Signature, Statement, Transaction, TransportSignature, ValidatorIndex, View,
+    Height, MAX_BLOCK_BYTES, Signature, Statement, TransportSignature, ValidatorIndex, View,
 };
 
 pub use self::lanes::{
@@ -77,13 +77,6 @@ pub struct Transit {
     pub destination: u32,
 }
 
-/// The size to which the slow links of `region` limit a proposer's blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct RegionLimit {
-    pub body_bytes: u32,
-    pub region: u32,
-}
-
 /// The part of a proposal that accompanies each stripe of its body.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal<C = Certificate> {
@@ -93,7 +86,6 @@ pub struct Proposal<C = Certificate> {
     pub transits: Vec<Transit>,
     /// The validators that the stripes avoid as relays.
     pub absent: Option<Bitmap>,
-    pub region_limit: Option<RegionLimit>,
     /// Recent votes of the validators that the metadata makes active. Voters verify them, and relays do not.
     pub evidence: Vec<Certificate>,
     /// One for each execution in the metadata. Likewise, only voters verify them.
@@ -135,7 +127,6 @@ impl<C> Proposal<C> {
             layout: StripeLayout::new(&block.body, 1, std::slice::from_ref(&block.body)),
             transits: Vec::new(),
             absent: None,
-            region_limit: None,
             evidence: Vec::new(),
             execution_certificates: Vec::new(),
             signature: Default::default(),
@@ -154,7 +145,6 @@ impl<C> Proposal<C> {
             &self.layout,
             &self.transits,
             &self.absent,
-            self.region_limit,
             &self.evidence,
             &self.execution_certificates,
         );
@@ -403,11 +393,6 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         sum: Option<Signature>,
     },
     Full(F),
-    Transactions {
-        /// Each with the label of its flow. That only divides the sender's own share, so it needs no proof.
-        transactions: Vec<(u16, Transaction)>,
-        hop: Hop,
-    },
     Progress(Progress),
     /// Asks for the latest votes of the sender, which is starting.
     RecoveryRequest {
@@ -440,12 +425,6 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         first: Height,
         last: Height,
     },
-    /// To a proposer: the largest blocks with which the sender's link keeps up.
-    BlockLimit {
-        body_bytes: u32,
-    },
-    /// To its shard: the sender has accepted more than its part of the next blocks.
-    SpaceClaim,
     /// For the `nonce_root` of the next block: from a shard member, or with [`Hop::Direct`] the root of a shard.
     Nonce {
         nonce: Hash,
@@ -458,10 +437,6 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         header: Header,
         /// `None` if the sender is a relay, and not the proposer.
         proof: Option<Aggregate>,
-    },
-    /// To a proposer: the largest blocks with which the sender catches up, or does not fall behind again.
-    CatchUpLimit {
-        body_bytes: u32,
     },
     /// To a proposer: the sender is about to exit, and must not be reported as active.
     Shutdown,
@@ -479,11 +454,6 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
         routes: Vec<Route>,
     },
     Routed(RoutedMessage),
-    /// To all validators of a small set: the rate at which the sender's disk syncs blocks, or 0 if it has
-    /// no such limit and cannot vote.
-    DiskRate {
-        bytes_per_ms: u32,
-    },
     /// Shows that the sender has reached the recipient since this block was proposed. With `is_query`, it requests the same.
     BlockEcho {
         block_hash: Hash,
@@ -556,7 +526,6 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
             Self::Final { .. }
                 | Self::Block(_)
                 | Self::Stripes { .. }
-                | Self::Transactions { .. }
                 | Self::Lane(
                     LaneMessage::Transactions { .. } | LaneMessage::Offer { .. } | LaneMessage::Stripes(_)
                 )
@@ -569,7 +538,7 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
 impl Message {
     const FINAL_TAG: u8 = 0;
     const STRIPE_TAG: u8 = 2;
-    const ROUTED_TAG: u8 = 41;
+    const ROUTED_TAG: u8 = 37;
 
     pub fn from_stripe(proposal: Arc<Proposal>, index: u8, bytes: Bytes) -> Self {
         Self::Stripes {
@@ -593,13 +562,15 @@ impl Message {
         bytes.first() == Some(&Self::FINAL_TAG)
     }
 
-    /// Likewise for [`Message::Transactions`].
+    /// Likewise for [`LaneMessage::Transactions`] and [`LaneMessage::Offer`].
     pub fn has_transactions_tag(bytes: &[u8]) -> bool {
-        static TAG: LazyLock<u8> = LazyLock::new(|| {
-            let message: Message = Message::Transactions { transactions: Vec::new(), hop: Hop::Direct };
-            encode(&message)[0]
+        static TAGS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+            let segment = Segment { stream_id: 0, offset: 0, entries: Vec::new() };
+            let offer = LaneMessage::Offer { segment: segment.clone(), view: View::ZERO, destination: None };
+            [offer, LaneMessage::Transactions { segment, needs_receipt: false }]
+                .map(|message| encode(&<Message>::Lane(message))[..2].to_vec())
         });
-        bytes.first() == Some(&TAG)
+        TAGS.iter().any(|tags| bytes.starts_with(tags))
     }
 
     /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.
@@ -645,7 +616,7 @@ impl Message {
 
 #[cfg(test)]
 mod tests {
-    use tiercert_types::ByteArray;
+    use tiercert_types::{ByteArray, Transaction};
 
     use super::*;
 

@@ -22,8 +22,7 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
             | LaneMessage::ReceiptRequest { .. }
             | LaneMessage::Offer { .. }
             | LaneMessage::StripeRequest { .. },
-        )
-        | Message::Transactions { .. } => Some(message),
+        ) => Some(message),
         Message::NoncePath(_) if is_loopback => Some(message),
         // A nonce and an empty answer get the result of a survey, which keeps `quorum_margin` current.
         Message::Survey { step, .. } => {
@@ -42,10 +41,7 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
 pub fn is_relay_request(message: &VerifiedMessage) -> bool {
     matches!(
         message,
-        Message::Transactions { .. }
-            | Message::Lane(
-                LaneMessage::Transactions { .. } | LaneMessage::Offer { destination: Some(_), .. }
-            )
+        Message::Lane(LaneMessage::Transactions { .. } | LaneMessage::Offer { destination: Some(_), .. })
             | Message::Survey {
                 step: SurveyStep::Request { .. }
                     | SurveyStep::Call { scope: Scope::Shard | Scope::Region, .. },

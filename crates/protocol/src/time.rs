@@ -31,13 +31,6 @@ impl Time {
     }
 }
 
-/// Returns `value * numerator / denominator`, at most 2^56, so that sums and small multiples of it fit. After a long
-/// outage, the product of a size and a duration exceeds 64 bits. Returns `None` if `denominator` is 0.
-pub fn scale_value(value: u64, numerator: u64, denominator: u64) -> Option<u64> {
-    let quotient = (u128::from(value) * u128::from(numerator)).checked_div(denominator.into())?;
-    Some(quotient.min(1 << 56) as u64)
-}
-
 /// Collects the earliest deadline of one pass over the parts.
 pub struct Timers {
     pub now: Time,

@@ -21,12 +21,12 @@ use crate::{
     budget::{Account, Budget, get_message_cost_us, get_share_cost_us},
     chain::{Chain, Damage},
     config::Config,
-    data::{Arrival, Proposals, Transactions, seal_block, select_forwarder},
+    data::{Arrival, Entry, Proposals, Transactions, seal_block},
     drain::{Drain, ServiceStatus},
     execution::Executions,
     freshness::Freshness,
     identity::NodeIdentity,
-    interface::{Input, Output, Setup},
+    interface::{Admission, Input, Output, Setup, Ticket},
     keys::{Signer, Verifier, get_preliminary},
     log::Log,
     message::{FullProof, Message},
@@ -190,7 +190,7 @@ impl Validator {
             Input::Synced(sync_id) => {
                 self.log.handle_synced(sync_id);
                 self.sync_latency.record_synced(sync_id, now.monotonic_us, &self.context.timeouts);
-                self.transactions.capacity.disk_rate.record_synced(sync_id, now.monotonic_us);
+                self.transactions.lanes.sync_rate.record_synced(sync_id, now.monotonic_us);
                 if let Some(started_at_us) = self.sync_started_at_us.take() {
                     self.context.timeouts.observe_sync(now.monotonic_us - started_at_us);
                 }
@@ -322,12 +322,12 @@ impl Validator {
     }
 
     pub fn take_output(&mut self) -> Option<Output> {
-        let (disk_rate, now_us) = (&mut self.transactions.capacity.disk_rate, self.context.now.monotonic_us);
+        let (sync_rate, now_us) = (&mut self.transactions.lanes.sync_rate, self.context.now.monotonic_us);
         self.chain
             .take_output()
             .or_else(|| {
                 self.log.take_output().inspect(|output| {
-                    disk_rate.record_output(output, now_us);
+                    sync_rate.record_output(output, now_us);
                     self.sync_latency.record_output(output, now_us);
                 })
             })
@@ -360,21 +360,32 @@ impl Validator {
         self.deadline_us
     }
 
-    /// Accepts a client's transaction, whose size and expiry the caller has checked.
+    /// Takes a client's transaction, whose size and expiry the caller has checked.
     pub fn submit(
         &mut self,
         id: Hash,
         transaction: Transaction,
         gas_wanted: u64,
         client: ClientId,
-    ) -> Result<(), Refusal> {
-        self.settled_at.take_if(|_| !self.transactions.defers_submissions());
+        ticket: Ticket,
+    ) -> Result<Admission, Refusal> {
+        self.check_admission()?;
+        let (entry, state) =
+            (Entry { id, transaction, gas_wanted, client }, self.transactions.get_waiting_state());
+        let result = self.transactions.submit(entry, ticket, &self.chain, &self.context);
+        self.settled_at.take_if(|_| state != self.transactions.get_waiting_state());
+        result
+    }
+
+    /// Returns the result of one submission that was [`Admission::Deferred`].
+    pub fn take_decision(&mut self) -> Option<(Ticket, Result<(), Refusal>)> {
+        self.transactions.take_decision()
+    }
+
+    fn check_admission(&self) -> Result<(), Refusal> {
         match self.get_state() {
             State::Ready if self.shutdown.is_some() => Err(Refusal::Syncing),
-            State::Ready => {
-                self.executions.check_admission(&self.chain)?;
-                self.transactions.submit((id, transaction), gas_wanted, client, &self.chain, &self.context)
-            }
+            State::Ready => self.executions.check_admission(&self.chain),
             // Proposers hold back for the merges, so this validator has nothing to catch up with.
             State::Syncing if self.get_health().is_stalled_by_backlog() => Err(Refusal::Overloaded),
             State::Syncing => Err(Refusal::Syncing),
@@ -526,9 +537,12 @@ impl Validator {
     fn advance_chain(&mut self) {
         let now = self.context.now;
         self.proposals.assemble_blocks(&mut self.chain, &self.context, &mut self.outbox);
-        if let Some(lanes) = &mut self.transactions.lanes {
-            lanes.assemble_blocks(&mut self.proposals, &self.chain, &self.context, &mut self.outbox);
-        }
+        self.transactions.lanes.assemble_blocks(
+            &mut self.proposals,
+            &self.chain,
+            &self.context,
+            &mut self.outbox,
+        );
         if let Some((block, proof)) = self.fetcher.take_next_block(&mut self.chain, &self.log) {
             self.check_own_vote(&get_preliminary(&proof));
             self.chain.insert_full(proof);
@@ -583,7 +597,7 @@ impl Validator {
                         &permit,
                         nonce_root,
                         executions,
-                        (&self.transactions, &mut self.system_data),
+                        (&self.transactions, &mut self.system_data, &self.proposals),
                         overlay,
                         chain,
                         context,
@@ -594,9 +608,6 @@ impl Validator {
                     if self.shutdown.is_some()
                         && matches!(permit.get_statement(), Statement::Commit { .. }) => {}
                 Permit::Vote(permit) => {
-                    if let Statement::Skip { view } = permit.get_statement() {
-                        self.transactions.offers.skipped_view = view;
-                    }
                     if let Statement::Prepare { view, .. } = permit.get_statement()
                         && self.agreement.get_voter().get_recovery().allows_vote(chain.get_view())
                     {
@@ -660,23 +671,17 @@ impl Validator {
     }
 
     fn advance_data(&mut self) {
-        let (is_voter, is_voting) = (self.is_voter(), self.is_voting());
+        let (is_voting, readiness) = (self.is_voting(), self.check_admission());
         let Self { chain, context, outbox, .. } = self;
-        let proposal_time_us = self.agreement.get_proposal_time_us(chain, context);
-        let valid_block = self.agreement.get_valid_block(chain);
-        self.transactions.report_capacity(is_voter, is_voting, &self.overlay.links, context, outbox);
-        self.transactions.poll((proposal_time_us, valid_block), &self.proposals, chain, context, outbox);
-        let select_forwarder = |attempt| select_forwarder(context.config.shard, attempt, context);
-        self.system_data.poll(
-            || self.transactions.capacity.predict_next_limit(),
-            select_forwarder,
-            chain,
-            context,
-            outbox,
-        );
+        if is_voting {
+            self.transactions.lanes.acknowledge_batches(context, outbox);
+        }
+        self.transactions.poll(readiness, chain, context, outbox);
+        let predict_block_limit = || self.transactions.lanes.get_max_system_bytes(&self.proposals, context);
+        self.system_data.poll(predict_block_limit, chain, context, outbox);
         self.proposals.poll(chain, context, outbox);
         self.overlay.prepare_next_views(
-            || self.transactions.list_peers(chain, context),
+            || self.transactions.lanes.list_peers(chain, context),
             chain,
             context,
             outbox,
@@ -760,7 +765,7 @@ impl Validator {
         let vote_log = self.agreement.update_vote_log_state(&self.chain, &self.log);
         let service = ServiceStatus {
             ready_until_us: self.readiness.get_ready_until_us(),
-            has_pending_transactions: self.transactions.has_local_entries(),
+            has_pending_transactions: self.transactions.get_count() > 0,
         };
         self.drain.poll(service, &self.chain, &self.context, &mut self.outbox);
         self.health = Health { vote_log, ..self.readiness.get_health().clone() };

@@ -8,7 +8,9 @@ use std::{
 use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{BlockId, Input, Message, NodeIdentity, Setup, Start, Supervisor, Time, Validator};
+use tiercert_protocol::{
+    Admission, BlockId, Input, Message, NodeIdentity, Setup, Start, Supervisor, Ticket, Time, Validator,
+};
 use tiercert_types::{
     Aggregate, Bitmap, Block, ClientId, EpochInfo, FinalBlock, Genesis, GenesisValidator, Hash, Height,
     Level, Parameters, Record, Refusal, State, Statement, Transaction, ValidatorIndex, development::Faults,
@@ -347,7 +349,8 @@ impl Simulation {
         }
     }
 
-    /// Returns `None` if `process` is down, paused or no validator.
+    /// Returns `None` if `process` is down, paused or no validator. A deferred submission counts as accepted, so a caller
+    /// that allows refusals must ask [`Self::find_late_refusal`] afterwards.
     pub fn submit(&mut self, process: ProcessId, transaction: &Transaction) -> Option<Result<(), Refusal>> {
         self.submit_as(ClientId::default(), process, transaction)
     }
@@ -360,14 +363,36 @@ impl Simulation {
     ) -> Option<Result<(), Refusal>> {
         let instance =
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
+        let (id, ticket) =
+            (transaction.compute_id(), Ticket { request_id: 0, index: self.deferred_ids.len() });
         let result = instance.call(|supervisor| {
             let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
             // The simulated application takes one unit of gas for each byte.
             let gas_wanted = copy.payload.len() as u64;
-            Some(supervisor.get_validator_mut()?.submit(transaction.compute_id(), copy, gas_wanted, client))
+            Some(supervisor.get_validator_mut()?.submit(id, copy, gas_wanted, client, ticket))
         });
+        if result == Some(Ok(Admission::Deferred)) {
+            self.deferred_ids.push(id);
+            self.late_refusals.insert((process, id), Refusal::Syncing);
+        }
         self.schedule_wake(self.now_us, process);
-        result
+        result.map(|result| result.map(drop))
+    }
+
+    /// The refusal of a submission that `process` had deferred. One without a result so far has [`Refusal::Syncing`].
+    pub fn find_late_refusal(&self, process: ProcessId, id: Hash) -> Option<Refusal> {
+        self.late_refusals.get(&(process, id)).copied()
+    }
+
+    pub(crate) fn record_decisions(&mut self, process: ProcessId) {
+        let take_decision = |supervisor: &mut Supervisor| supervisor.get_validator_mut()?.take_decision();
+        while let Some((ticket, result)) = self.get_instance(process).call(take_decision) {
+            let key = (process, self.deferred_ids[ticket.index]);
+            match result {
+                Ok(()) => self.late_refusals.remove(&key),
+                Err(refusal) => self.late_refusals.insert(key, refusal),
+            };
+        }
     }
 
     /// Runs until `condition` holds, and returns the time that took. `goal` names it in the violation.

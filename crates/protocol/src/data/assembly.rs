@@ -110,7 +110,6 @@ impl Assembly {
                 .map(|&[via, destination]| Transit { via, destination })
                 .collect(),
             absent: header.absent.clone(),
-            region_limit: None,
             evidence: Vec::new(),
             execution_certificates: Vec::new(),
             signature: Default::default(),

@@ -17,7 +17,7 @@ use crate::{
     chain::{Chain, VIEW_WINDOW},
     coding::{StripeLayout, StripeSet},
     keys::Signer,
-    message::{Cut, Proposal, RegionLimit, VerifiedProposal},
+    message::{Cut, Proposal, VerifiedProposal},
     overlay::{context::Context, outbox::Outbox},
     time::Timers,
 };
@@ -38,8 +38,6 @@ pub struct SealedBlock {
     /// For the block's report.
     pub evidence: Vec<Certificate>,
     pub execution_certificates: Vec<Aggregate>,
-    /// The limit that a slow region has set for the block's size.
-    pub region_limit: Option<RegionLimit>,
 }
 
 type Key = (View, ValidatorIndex);
@@ -180,7 +178,7 @@ impl Proposals {
     /// Signs this validator's `block`, and begins to send it.
     pub fn publish(
         &mut self,
-        SealedBlock { block, cut, evidence, execution_certificates, region_limit }: SealedBlock,
+        SealedBlock { block, cut, evidence, execution_certificates }: SealedBlock,
         permit: ProposalPermit,
         signer: &Signer,
         chain: &Chain,
@@ -197,7 +195,6 @@ impl Proposals {
             layout,
             transits: plan_transits(chain, context),
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
-            region_limit,
             evidence,
             execution_certificates,
             signature: Default::default(),

@@ -5,7 +5,11 @@ use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
 use tiercert_dkg::MAX_CHUNK_BYTES;
 use tiercert_types::{Block, BlockKind, Commitments, Hash, Header};
 
-use super::{pool::Selection, proposals::SealedBlock, transactions::Transactions};
+use super::{
+    lanes::Selection,
+    proposals::{Proposals, SealedBlock},
+    transactions::Transactions,
+};
 use crate::{
     chain::Chain,
     execution::ProposedExecutions,
@@ -21,7 +25,7 @@ pub fn seal_block(
     ProposalPermit { view, parent, .. }: &ProposalPermit,
     nonce_root: Hash,
     proposed: ProposedExecutions,
-    (transactions, system_data): (&Transactions, &mut SystemData),
+    (transactions, system_data, proposals): (&Transactions, &mut SystemData, &Proposals),
     overlay: &Overlay,
     chain: &Chain,
     context: &Context,
@@ -48,7 +52,7 @@ pub fn seal_block(
     if kind != BlockKind::Closing && depth <= MAX_PENDING_DEPTH && chain.damage.is_index_complete() {
         // The ceremony gets half of a block, and whatever the transactions leave.
         let (limit, max_bytes) =
-            (transactions.compute_block_limit(chain, context), config.parameters.max_block_bytes);
+            (transactions.lanes.get_max_system_bytes(proposals, context), config.parameters.max_block_bytes);
         let mut select_chunks = |limit: usize| {
             system_data.select_chunks(
                 &parent.block,
@@ -56,13 +60,13 @@ pub fn seal_block(
                 chain,
             )
         };
-        chunks = select_chunks(limit.min(max_bytes) / 2);
+        chunks = select_chunks(limit.min(max_bytes / 2));
         let reserved_bytes = if chunks.is_empty() { 0 } else { chunks.len() + MARKER_BYTES };
         if !proposed.is_backlog_full {
-            selected = transactions.select(
+            selected = transactions.lanes.select_transactions(
                 &parent.block,
                 config.slots.get_time_ms(slot),
-                reserved_bytes,
+                (max_bytes - reserved_bytes, transactions.max_work),
                 chain,
                 context,
             );
@@ -70,7 +74,7 @@ pub fn seal_block(
         let count_bytes =
             || selected.entries.iter().map(|(_, transaction)| transaction.get_encoded_size()).sum();
         if reserved_bytes > 0
-            && let free_bytes = limit.min(max_bytes).saturating_sub(count_bytes())
+            && let free_bytes = limit.min(max_bytes.saturating_sub(count_bytes()))
             && free_bytes > reserved_bytes + MAX_CHUNK_BYTES
         {
             chunks = select_chunks(free_bytes);
@@ -90,11 +94,5 @@ pub fn seal_block(
     });
     let block = Block::seal_with_ids(header, metadata.encode(&commitments), entries, &chunks);
     let cut = cut.map(|cut| Cut { system_data: block.get_system_data(), ..cut });
-    SealedBlock {
-        block,
-        cut,
-        evidence,
-        execution_certificates: proposed.certificates,
-        region_limit: transactions.find_region_limit(context),
-    }
+    SealedBlock { block, cut, evidence, execution_certificates: proposed.certificates }
 }

@@ -126,12 +126,6 @@ impl Links {
         index == context.config.index || self.peers.get(&index).is_some_and(is_reached)
     }
 
-    /// Empty in a large set.
-    pub fn list_reached_peers(&self, context: &Context) -> Vec<ValidatorIndex> {
-        let peers = self.peers.keys().copied().filter(|&peer| peer != context.config.index);
-        peers.filter(|&peer| !is_sampled(context) && self.is_reached(peer, context)).collect()
-    }
-
     pub fn list_unreached_peers(&self, context: &Context) -> Vec<ValidatorIndex> {
         let validator_count = if is_sampled(context) { 0 } else { context.config.validator_count };
         ValidatorIndex::iter_all(validator_count).filter(|&index| !self.is_reached(index, context)).collect()

@@ -57,10 +57,6 @@ impl HistoryFetcher {
                 && !neighbours.is_too_slow())
     }
 
-    pub fn get_buffered_count(&self) -> u64 {
-        self.buffer.len() as u64
-    }
-
     pub fn lacks(&self, height: Height, chain: &Chain) -> bool {
         is_missing(height, &self.buffer, chain)
     }

@@ -1,6 +1,5 @@
 //! Fetches what the chain lacks, and serves what peers lack. It needs no keys.
 
-mod catch_up_limit;
 mod history;
 mod host_tree;
 mod neighbours;
@@ -10,10 +9,7 @@ mod transfers;
 
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
-use self::{
-    catch_up_limit::CatchUpLimit, history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher,
-    repair::Repair,
-};
+use self::{history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair};
 pub use self::{pending::ViewStatus, transfers::StoredBlock};
 use crate::{
     chain::Chain,
@@ -27,7 +23,6 @@ pub struct Fetcher {
     pending: PendingFetcher,
     history: HistoryFetcher,
     repair: Repair,
-    limit: CatchUpLimit,
     pub neighbours: Neighbours,
 }
 
@@ -96,7 +91,6 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         self.neighbours.announce_to_children(chain, log, context, outbox);
-        self.limit.poll(&self.history, chain, context, outbox);
         // A fetched copy would halve the rate that is left for the next block.
         let awaits_stripes = status.is_arriving && !chain.get_windows().is_lagging();
         if !awaits_stripes {

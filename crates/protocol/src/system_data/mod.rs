@@ -7,6 +7,7 @@
 //! The driver runs the ceremony on another thread. Each hop verifies a chunk with the latest filter from there. Every
 //! timeout counts blocks, so a slow chain causes no repetitions.
 
+mod forwarder;
 mod intake;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,7 +19,7 @@ use tiercert_dkg::{
 };
 use tiercert_types::{Block, ClientId, Hash, Height, ValidatorIndex, View};
 
-use self::intake::Intake;
+use self::{forwarder::select_forwarder, intake::Intake};
 use crate::{
     chain::Chain,
     interface::CeremonyUpdate,
@@ -145,11 +146,10 @@ impl SystemData {
         encode_system_data(entries.map(|(_, entry)| &entry.chunk), max_bytes)
     }
 
-    /// `predict_block_limit` returns the expected size of a full block. `select_forwarder` takes the number of earlier attempts.
+    /// `predict_block_limit` returns the size of a body that the links carry within a view.
     pub fn poll(
         &mut self,
         predict_block_limit: impl Fn() -> usize,
-        select_forwarder: impl Fn(usize) -> Option<ValidatorIndex>,
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
@@ -186,7 +186,7 @@ impl SystemData {
         for (id, entry) in self.entries.iter_mut().filter(|(id, _)| !included_ids.contains(id)) {
             if let Some(Attempt { count, .. }) = entry.attempt.filter(|attempt| attempt.due_height <= height)
             {
-                let forwarder = select_forwarder(count as usize).unwrap_or(own_index);
+                let forwarder = select_forwarder(count as usize, context).unwrap_or(own_index);
                 if try_send(&entry.chunk, forwarder, false) {
                     let timeout = if id.kind == ChunkKind::Fragment {
                         FRAGMENT_TIMEOUT_BLOCK_COUNT

@@ -70,8 +70,7 @@ impl Validator {
         let mut next = Self::with_log(setup, node, self.log, now);
         next.chain.continue_from(self.chain);
         next.context.timeouts.continue_from(&self.context.timeouts);
-        next.transactions.capacity.continue_from(&self.transactions.capacity);
-        next.transactions.continue_from(&self.transactions, &next.context);
+        next.transactions.continue_from(self.transactions);
         next.context.nonce_key = self.context.nonce_key;
         let lifetime_us = next.context.nonce_relay.get_mut().lifetime_us;
         next.context.nonce_relay = self.context.nonce_relay;

@@ -44,13 +44,8 @@ impl Validator {
                 Some(Message::Stripes { proposal, stripes, .. }) => {
                     proposals.get_assembly(&proposal.header).is_none_or(|held| held.needs_poll(stripes.len()))
                 }
-                Some(Message::Transactions { hop, .. }) => !self.transactions.defers_transactions(*hop),
                 Some(
-                    Message::BlockLimit { .. }
-                    | Message::CatchUpLimit { .. }
-                    | Message::DiskRate { .. }
-                    | Message::Lane(_)
-                    | Message::SpaceClaim
+                    Message::Lane(_)
                     | Message::Shutdown
                     | Message::BlockEcho { .. }
                     | Message::Nonce { hop: Hop::Direct, .. },
@@ -60,8 +55,7 @@ impl Validator {
         if let Some(message) = message {
             self.handle_message(sender, message);
         }
-        needs_pass |=
-            self.transactions.lanes.as_mut().is_some_and(|lanes| std::mem::take(&mut lanes.needs_pass));
+        needs_pass |= std::mem::take(&mut self.transactions.lanes.needs_pass);
         if let Some(account) = account.flatten() {
             let cost_us = self.outbox.iter_message_sizes(sender).map(get_message_cost_us).sum();
             self.budget.charge_work(account, sender, cost_us, self.context.now.monotonic_us);
@@ -107,20 +101,14 @@ impl Validator {
             Message::Block(block) => _ = chain.insert_block(&block),
             Message::Stripes { proposal, stripes, announced, is_repair } => {
                 proposal.proofs.iter().for_each(|proof| self.accept_certificate(proof, sender));
-                let train_part = stripes.first().map(|(index, bytes)| (*index, bytes.len() * stripes.len()));
                 self.proposals.handle_stripes(
                     sender,
-                    proposal.clone(),
+                    proposal,
                     (stripes, announced, is_repair),
                     &self.chain,
                     &self.context,
                     &mut self.outbox,
                 );
-                if let Some(train_part) = train_part
-                    && self.proposals.get_assembly(&proposal.header).is_some()
-                {
-                    self.transactions.arrivals.record_stripe(&proposal, train_part, &self.context);
-                }
             }
             Message::FinalRequest { from_height, block_count } => {
                 let is_damaged = chain.damage.get_heights().contains(&from_height);
@@ -224,29 +212,13 @@ impl Validator {
                 }
             }
             Message::Full(proof) => self.accept_full(proof, sender),
-            Message::Transactions { transactions, hop } => {
-                let cost_us =
-                    self.transactions.handle_transactions((sender, hop), transactions, chain, context);
+            Message::Lane(message) => {
+                let cost_us = self.transactions.lanes.handle_message(sender, message, chain, context, outbox);
                 if cost_us > 0 && sender != self.config.index {
                     self.budget.charge_work(Account::Transactions, sender, cost_us, context.now.monotonic_us);
                 }
             }
-            Message::Lane(message) => {
-                if let Some(lanes) = &mut self.transactions.lanes {
-                    lanes.needs_pass |= lanes.handle_message(sender, message, chain, context, outbox);
-                }
-            }
             Message::Chunks { batch, hop } => self.system_data.handle_peer_batch(sender, batch, hop),
-            Message::SpaceClaim => self.transactions.claims.record_claim(sender, context),
-            Message::BlockLimit { body_bytes } => {
-                self.transactions.region_limits.record_report(sender, body_bytes, context)
-            }
-            Message::DiskRate { bytes_per_ms } => {
-                self.transactions.capacity.disk_rate.record_report(sender, bytes_per_ms, context)
-            }
-            Message::CatchUpLimit { body_bytes } => {
-                self.transactions.region_limits.record_catch_up_report(sender, body_bytes, context)
-            }
             Message::Progress(progress) => {
                 chain
                     .collect_certificates(&progress)

@@ -31,7 +31,7 @@ impl Adversary {
             |_| Transaction { payload: self.rng.random::<[u8; 4]>().to_vec().into(), expires_at_ms };
         let transaction_count =
             (self.keys.genesis.parameters.max_block_bytes / MIN_POOL_ENTRY_BYTES).min(MAX_TRANSACTION_COUNT);
-        let transactions = (0..).zip((0..transaction_count).map(build_transaction)).collect();
+        let transactions = (0..transaction_count).map(build_transaction).collect();
         let (sender, hop) =
             (self.draw_sender(), [Hop::Direct, Hop::Shard, Hop::Region][self.rng.random_range(0..3)]);
         let message = self.build_transaction_message(transactions, hop);

@@ -62,7 +62,7 @@ impl Adversary {
         let expires_at_ms = GENESIS_TIME_MS + now_us / MILLISECOND + 1000;
         for sender in self.byzantine.repeat(2) {
             let transactions =
-                (0..count).map(|_| (0, self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms))).collect();
+                (0..count).map(|_| self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms)).collect();
             let message = self.build_transaction_message(transactions, Hop::Direct);
             self.injections.push(Injection { sender, recipients: recipients.clone(), delay_us: 0, message });
         }

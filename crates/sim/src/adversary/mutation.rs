@@ -2,7 +2,9 @@
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{BlockId, Hop, MergeRequest, Message, Progress, ShareRoute};
+use tiercert_protocol::{
+    BlockId, Hop, LaneEntry, LaneMessage, MergeRequest, Message, Progress, Segment, ShareRoute,
+};
 use tiercert_types::{
     Aggregate, Bitmap, ByteArray, Certificate, Genesis, Height, Statement, Transaction, ValidatorIndex, View,
 };
@@ -92,7 +94,17 @@ pub fn generate_message(
             let expires_at_ms = genesis.get_slot_time_ms(view);
             let transaction =
                 Transaction { payload: rng.random::<[u8; 32]>().to_vec().into(), expires_at_ms };
-            Message::Transactions { transactions: vec![(attempt as u16, transaction)], hop }
+            let segment = Segment {
+                stream_id: view,
+                offset: attempt.into(),
+                entries: vec![LaneEntry { transaction, gas: height }],
+            };
+            Message::Lane(match hop {
+                Hop::Direct => LaneMessage::Offer { segment, view: View(view), destination: None },
+                Hop::Shard | Hop::Region => {
+                    LaneMessage::Transactions { segment, needs_receipt: hop == Hop::Shard }
+                }
+            })
         }
         12 => Message::Progress(Progress {
             view: View(view),
@@ -105,10 +117,11 @@ pub fn generate_message(
         13 => Message::FinalRequest { from_height: Height(height.saturating_sub(3)), block_count: attempt },
         14 => Message::ResendRequest { statement, is_share: rng.random() },
         15 => super::surveys::draw_survey_message(rng),
-        16 if attempt.is_multiple_of(2) => Message::BlockLimit { body_bytes: attempt },
-        16 if attempt.is_multiple_of(3) => Message::CatchUpLimit { body_bytes: attempt },
+        16 if attempt.is_multiple_of(2) => {
+            Message::Lane(LaneMessage::Tip { quorum_tip: view, limited_tip: height })
+        }
         16 => Message::Probe { sent_at_us: 0 },
-        17 if attempt.is_multiple_of(2) => Message::SpaceClaim,
+        17 if attempt.is_multiple_of(2) => Message::Lane(LaneMessage::ReceiptRequest { stream_id: view }),
         17 => Message::Probe { sent_at_us: view },
         18 => Message::ProbeReply {
             sent_at_us: view,

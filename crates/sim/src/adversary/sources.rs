@@ -37,13 +37,9 @@ impl SourceTactic {
 }
 
 impl Adversary {
-    /// Returns the message that carries `transactions`, each with its flow label, to `hop`.
-    pub(super) fn build_transaction_message(
-        &mut self,
-        transactions: Vec<(u16, Transaction)>,
-        hop: Hop,
-    ) -> Message {
-        let entries = transactions.into_iter().map(|(_, transaction)| LaneEntry { transaction, gas: 0 });
+    /// Returns the message that carries `transactions` to `hop`.
+    pub(super) fn build_transaction_message(&mut self, transactions: Vec<Transaction>, hop: Hop) -> Message {
+        let entries = transactions.into_iter().map(|transaction| LaneEntry { transaction, gas: 0 });
         self.stream_count += 1;
         let segment =
             Segment { stream_id: FIRST_SEQUENCE + self.stream_count, offset: 0, entries: entries.collect() };

@@ -15,8 +15,10 @@ const PAYLOAD_BYTES: usize = 10_000;
 /// The load fills 30% of the blocks.
 const SUBMISSION_INTERVAL_US: u64 = 16 * MILLISECOND;
 const DURATION_US: u64 = 12 * SECOND;
-/// The load starts at once, so some may be refused until a correct proposer's block has measured the network.
+/// The load starts at once, so some may be refused until the windows of the lanes have opened.
 const MAX_REFUSED_PERCENT: usize = 10;
+/// A deferred submission has its result within this time.
+const DECISION_US: u64 = 2100 * MILLISECOND;
 const LIFETIME_MS: u64 = 15_000;
 
 /// Returns whether the campaign is one of load, and then gives `config` large blocks and the default slots.
@@ -47,7 +49,7 @@ impl Campaign {
         simulation.wait_for_new_block(&entries, Level::Saved, 60 * SECOND)?;
         simulation.run_for(3 * SECOND)?;
         simulation.set_tactics(tactics);
-        let (mut accepted_ids, mut refused_count) = (Vec::new(), 0);
+        let (mut accepted, mut refused_count) = (Vec::new(), 0);
         // Against a flood, only the equally shared half of a block is certain, less the Byzantine part of it.
         let payload_bytes = if tactics.floods_proposers { PAYLOAD_BYTES / 10 } else { PAYLOAD_BYTES };
         for (nonce, &entry) in (0..DURATION_US / SUBMISSION_INTERVAL_US).zip(entries.iter().cycle()) {
@@ -56,13 +58,20 @@ impl Campaign {
             let transaction =
                 Transaction { payload: payload.into(), ..simulation.create_transaction(0, LIFETIME_MS) };
             match simulation.submit(entry, &transaction) {
-                Some(Ok(())) => accepted_ids.push(transaction.compute_id()),
+                Some(Ok(())) => accepted.push((entry, transaction.compute_id())),
                 Some(Err(Refusal::Overloaded)) => refused_count += 1,
                 _ => {}
             }
             simulation.run_for(SUBMISSION_INTERVAL_US)?;
         }
-        if refused_count * 100 > MAX_REFUSED_PERCENT * accepted_ids.len() {
+        simulation.run_for(DECISION_US)?;
+        for (entry, id) in std::mem::take(&mut accepted) {
+            match simulation.find_late_refusal(entry, id) {
+                None => accepted.push((entry, id)),
+                Some(refusal) => refused_count += usize::from(refusal == Refusal::Overloaded),
+            }
+        }
+        if refused_count * 100 > MAX_REFUSED_PERCENT * accepted.len() {
             let detail = format!("{refused_count} transactions of a load that fits are refused");
             simulation.get_current_mut().checker.report(Property::Inclusion, detail);
         }
@@ -75,8 +84,8 @@ impl Campaign {
         }
         simulation.wait_until(
             "every accepted transaction is final",
-            LIFETIME_MS * MILLISECOND,
-            |simulation| accepted_ids.iter().all(|id| simulation.is_included(id)),
+            LIFETIME_MS * MILLISECOND - DECISION_US,
+            |simulation| accepted.iter().all(|(_, id)| simulation.is_included(id)),
         )?;
         simulation.finish()
     }

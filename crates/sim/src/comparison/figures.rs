@@ -92,9 +92,12 @@ impl Record<'_> {
             cpu_ms: simulation.config.hosts.map(|_| usage.compute_mean(usage.total.cpu_us) / 1000.0),
             ..Figures::default()
         };
+        let is_accepted = |submission: &&Submission| {
+            submission.is_accepted
+                && self.simulation.find_late_refusal(submission.entry, submission.id).is_none()
+        };
         let (mut previous_positions, mut final_bytes, mut accepted_count) = (HashMap::new(), 0, 0);
-        for Submission { id, entry, time_us, .. } in self.submissions.iter().filter(|entry| entry.is_accepted)
-        {
+        for Submission { id, entry, time_us, .. } in self.submissions.iter().filter(is_accepted) {
             accepted_count += 1;
             let Some(&position @ (height, _)) = positions.get(id) else {
                 figures.expired_count += 1;

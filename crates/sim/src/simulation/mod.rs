@@ -23,8 +23,8 @@ use tiercert_crypto::Scheme;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{Envelope, Input, Job, Message, Output, Supervisor, SyncId, Time, Validator};
 use tiercert_types::{
-    FinalBlock, Genesis, Height, IdHasher, Level, PeerId, State, TransactionIndex, ValidatorIndex,
-    development::Faults,
+    FinalBlock, Genesis, Hash, Height, IdHasher, Level, PeerId, Refusal, State, TransactionIndex,
+    ValidatorIndex, development::Faults,
 };
 
 pub(crate) use self::epochs::NodeEpochs;
@@ -175,6 +175,9 @@ pub struct Simulation {
     nodes_by_peer_id: HashMap<PeerId, NodeId, IdHasher>,
     /// The first stored copy of each block.
     stored_blocks: Vec<FinalBlock>,
+    /// By the index of the ticket.
+    pub(crate) deferred_ids: Vec<Hash>,
+    pub(crate) late_refusals: HashMap<(ProcessId, Hash), Refusal>,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now_us: u64,
     pub(crate) sequence_number: u64,
@@ -245,6 +248,8 @@ impl Simulation {
             nodes_by_peer_id: peer_ids.iter().copied().zip(NodeId::iter_all(peer_ids.len())).collect(),
             peer_ids,
             stored_blocks: Vec::new(),
+            deferred_ids: Vec::new(),
+            late_refusals: HashMap::new(),
             rng,
             now_us: 0,
             sequence_number: 0,
@@ -461,6 +466,7 @@ impl Simulation {
             if !has_more_work && deadline_us > clocks.monotonic_us {
                 instance.wake_at_us = u64::MAX;
                 let wake_at_us = deadline_us.saturating_add(instance.started_at_us);
+                self.record_decisions(process);
                 self.check_state(process);
                 return self.schedule_wake(wake_at_us, process);
             }

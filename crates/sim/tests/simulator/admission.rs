@@ -284,7 +284,6 @@ fn large_transaction_of_an_idle_client_is_served_beside_many_small_ones() {
 }
 
 #[test]
-#[should_panic(expected = "misses in")]
 fn first_burst_does_not_expire_at_5_mbit_s() {
     check_successive_bursts(5, LIFETIME_MS);
 }

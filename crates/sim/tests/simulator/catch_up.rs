@@ -272,15 +272,12 @@ fn check_restart_without_limit(outage_s: u64) {
     run_trials(4, |trial| {
         let mut run = start_without_region(trial, 5, 100)?;
         let senders = [Sender::new(0..4, 2_500_000, MEDIUM_BYTES)];
-        let reports = record_messages(&mut run.simulation, |_, message| {
-            matches!(message, Message::CatchUpLimit { .. }).then_some(())
-        });
         run.apply_load(&senders, 20)?;
         run.simulation.start(4);
         run.simulation.drop_traffic(&[0, 1, 2, 3], &[4], &[Traffic::Blocks], outage_s * SECOND);
         run.apply_load(&senders, 20 + 3 * outage_s)?;
-        assert_eq!(run.simulation.get_state(4), Some(State::Ready));
-        run.trial.record_figure("reports of a limit", reports.borrow().len() as u64, 0);
+        let is_ready = run.simulation.get_state(4) == Some(State::Ready);
+        run.trial.record_figure("runs that end without readiness", (!is_ready).into(), 0);
         Ok(())
     });
 }
@@ -302,9 +299,6 @@ fn catch_up_that_recovers_from_an_outage_leaves_no_limit() {
     run_trials(2, |trial| {
         let mut run = Run::start(trial, Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) }, None)?;
         let senders = [Sender::new(0..4, 1_600_000, MEDIUM_BYTES)];
-        let reports = record_messages(&mut run.simulation, |_, message| {
-            matches!(message, Message::CatchUpLimit { .. }).then_some(())
-        });
         run.simulation.crash(4);
         run.apply_load(&senders, 20)?;
         run.simulation.start(4);
@@ -315,7 +309,6 @@ fn catch_up_that_recovers_from_an_outage_leaves_no_limit() {
             }
         }
         assert_eq!(run.simulation.get_state(4), Some(State::Ready));
-        assert!(!reports.take().is_empty(), "the outage caused no CatchUpLimit");
         run.apply_load(&senders, 3)?;
         let load_percent = 100 * run.apply_load(&senders, 5)? / senders[0].bytes_per_second;
         run.trial.record_figure("percent below the load", 100u64.saturating_sub(load_percent), 10);
@@ -380,35 +373,6 @@ fn region_that_catches_up_quickly_or_not_at_all_does_not_limit_the_load() {
             Ok(())
         });
     }
-}
-
-#[test]
-fn short_lag_after_a_slow_catch_up_does_not_ask_for_the_smallest_blocks() {
-    run_trials(2, |trial| {
-        let mut run = Run::start(trial, Config { regions: vec![0, 0, 1, 1, 2], ..Config::new(5) }, None)?;
-        let senders = [Sender::new(0..4, 1_600_000, MEDIUM_BYTES)];
-        let reports = record_messages(&mut run.simulation, |_, message| {
-            matches!(message, Message::CatchUpLimit { body_bytes: 0 }).then_some(())
-        });
-        run.apply_load(&senders, 4)?;
-        let blocks = [Traffic::Proposals, Traffic::Blocks];
-        for (traffic, lag_s, expected) in
-            [(&blocks[..], 14, true), (&Traffic::ALL, 4, false), (&Traffic::ALL, 4, false)]
-        {
-            drop_traffic(&mut run.simulation, &[0, 1, 2, 3], &[4], traffic);
-            run.apply_load(&senders, lag_s)?;
-            run.simulation.network.drop_rules.clear();
-            // Dropped answers lengthen the timeouts of requests, and with them the first lag.
-            run.apply_load(&senders, 2 * lag_s)?;
-            let is_wrong = reports.take().is_empty() == expected;
-            run.trial.record_figure(
-                if expected { "long lags without a report" } else { "short lags with a report" },
-                is_wrong.into(),
-                0,
-            );
-        }
-        Ok(())
-    });
 }
 
 #[test]

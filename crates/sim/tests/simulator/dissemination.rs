@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tiercert_protocol::{Message, StripeSet};
+use tiercert_protocol::{BatchId, LaneMessage, Message, StripeSet};
 use tiercert_sim::{Config, ProcessId, ProposalTactic, SECOND, Simulation, Tactics, Violation};
 use tiercert_types::{Level, ValidatorIndex};
 
@@ -19,12 +19,13 @@ const PEAK_BLOCK_BYTES: usize = 1_310_000;
 const SLOT_US: u64 = SECOND / 2;
 const TRANSACTION_COUNT: u64 = 25;
 
-/// What was sent of one block.
+/// What was sent of one block: its proposal, and the batches that began in the slot before.
 #[derive(Default)]
 struct BlockTraffic {
     body_bytes: usize,
     sent_bytes: BTreeMap<ProcessId, usize>,
-    received_counts: BTreeMap<ValidatorIndex, u64>,
+    /// For the proposal and for each batch, the messages to each validator.
+    received_counts: BTreeMap<Result<u64, BatchId>, BTreeMap<ValidatorIndex, u64>>,
 }
 
 /// Returns the traffic of the blocks that are proposed during `slot_count` slots of load.
@@ -35,12 +36,23 @@ fn measure_blocks(
 ) -> Result<Vec<BlockTraffic>, Violation> {
     let blocks = Rc::new(RefCell::new(BTreeMap::<u64, BlockTraffic>::new()));
     let (sink, first_slot) = (blocks.clone(), simulation.get_time_us() / SLOT_US + 1);
-    simulation.observer = Some(Box::new(move |_, sender, recipients, message| {
-        let (Message::Stripes { proposal, .. }, mut blocks) = (message, sink.borrow_mut()) else { return };
-        let block = blocks.entry(proposal.header.slot).or_default();
-        block.body_bytes = proposal.layout.body_bytes as usize;
+    let mut slots = BTreeMap::new();
+    simulation.observer = Some(Box::new(move |time_us, sender, recipients, message| {
+        let (key, slot, layout) = match message {
+            Message::Stripes { proposal, .. } => {
+                (Ok(proposal.header.slot), proposal.header.slot, &proposal.layout)
+            }
+            Message::Lane(LaneMessage::Stripes(stripes)) => {
+                (Err(stripes.batch.header.id), time_us / SLOT_US + 1, &stripes.batch.header.layout)
+            }
+            _ => return,
+        };
+        let (is_new, mut blocks) = (!slots.contains_key(&key), sink.borrow_mut());
+        let block = blocks.entry(*slots.entry(key).or_insert(slot)).or_default();
+        block.body_bytes += if is_new { layout.body_bytes as usize } else { 0 };
         *block.sent_bytes.entry(sender).or_default() += recipients.len() * message.encode().len();
-        recipients.iter().for_each(|&recipient| *block.received_counts.entry(recipient).or_default() += 1);
+        let counts = block.received_counts.entry(key).or_default();
+        recipients.iter().for_each(|&recipient| *counts.entry(recipient).or_default() += 1);
     }));
     run_load(simulation, block_bytes, slot_count + 1)?;
     let mut blocks = blocks.take();
@@ -135,8 +147,9 @@ fn peak_load_fits_links_of_100_mbit_s() -> TestResult {
 fn most_validators_of_a_crowded_host_get_a_block_in_three_messages() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 150], ..Config::new(150) })?;
     run_load(&mut simulation, ORDINARY_BLOCK_BYTES, 2)?;
-    for block in measure_blocks(&mut simulation, ORDINARY_BLOCK_BYTES, 3)? {
-        let counts = Vec::from_iter(block.received_counts.into_values());
+    let blocks = measure_blocks(&mut simulation, ORDINARY_BLOCK_BYTES, 3)?;
+    for counts in blocks.into_iter().flat_map(|block| block.received_counts.into_values()) {
+        let counts = Vec::from_iter(counts.into_values());
         assert!(counts.iter().filter(|&&count| count <= 3).count() > 75, "{counts:?}");
     }
     Ok(())

@@ -331,9 +331,20 @@ fn apply_overload(
         }
         simulation.run_for(SECOND / rate)?;
     }
+    let is_refused = |simulation: &Simulation, entry, id| {
+        simulation.find_late_refusal(entry, id) == Some(Refusal::Overloaded)
+    };
     simulation.wait_until("the accepted transactions are final", 10 * SECOND, |simulation| {
-        accepted_ids.iter().flatten().chain(&light_ids).all(|id| simulation.is_included(id))
+        let mut submitted = entries
+            .iter()
+            .zip(&accepted_ids)
+            .flat_map(|(&entry, ids)| ids.iter().map(move |&id| (entry, id)));
+        submitted.all(|(entry, id)| simulation.is_included(&id) || is_refused(simulation, entry, id))
+            && light_ids.iter().all(|id| simulation.is_included(id))
     })?;
+    for (&entry, ids) in entries.iter().zip(&mut accepted_ids) {
+        ids.retain(|&id| !is_refused(simulation, entry, id));
+    }
     Ok(accepted_ids)
 }
 

@@ -7,9 +7,12 @@ use std::{
 };
 
 use rand::RngExt;
-use tiercert_protocol::Message;
+use tiercert_protocol::{LaneMessage, Message};
 use tiercert_sim::{Config, MILLISECOND, ProposalTactic, SECOND, Tactics, Traffic};
-use tiercert_types::development::{Faults, RoleAssignment};
+use tiercert_types::{
+    Block,
+    development::{Faults, RoleAssignment},
+};
 
 use crate::{
     load::*,
@@ -94,7 +97,7 @@ fn no_transaction_fails_or_is_late_when_f_validators_of_the_middle_region_fall_s
 
 /// A proposal is overdue 200 ms after its slot. The next proposer seals as soon as the view is skipped.
 #[test]
-fn forwarders_repeat_their_offers_as_soon_as_the_proposal_is_overdue() {
+fn sources_repeat_their_offers_before_the_proposal_is_overdue() {
     run_trials(8, |trial| {
         let mut run = Run::start(trial, Config::new(40), Some(1000))?;
         let RoleAssignment { proposers, combiners, aggregators, .. } =
@@ -104,9 +107,9 @@ fn forwarders_repeat_their_offers_as_soon_as_the_proposal_is_overdue() {
         let repetition_times_us = Rc::new(RefCell::new(BTreeMap::new()));
         let (sink, mut offers) = (repetition_times_us.clone(), BTreeSet::new());
         run.simulation.observer = Some(Box::new(move |time_us, sender, recipients, message| {
-            let Message::Transactions { transactions, .. } = message else { return };
-            for offer in transactions.iter().map(|(_, transaction)| (sender, transaction.compute_id())) {
-                if recipients == [to_index(silent)] {
+            let Message::Lane(LaneMessage::Offer { segment, destination, .. }) = message else { return };
+            for offer in segment.entries.iter().map(|entry| (sender, entry.transaction.compute_id())) {
+                if destination.unwrap_or(recipients[0]) == to_index(silent) {
                     offers.insert(offer);
                 } else if offers.contains(&offer) {
                     sink.borrow_mut().entry(sender).or_insert(time_us);
@@ -116,9 +119,17 @@ fn forwarders_repeat_their_offers_as_soon_as_the_proposal_is_overdue() {
         let others = list_others(&run.simulation, &[silent]);
         drop_traffic(&mut run.simulation, &[silent], &others, &[Traffic::Proposals]);
         run.apply_load(&[Sender::new(others, 25_000, SMALL_BYTES)], 5)?;
-        assert!(!repetition_times_us.borrow().is_empty(), "no forwarder repeated an offer");
+        assert!(!repetition_times_us.borrow().is_empty(), "no source repeated an offer");
+        let is_skipped = |pair: &&[std::sync::Arc<Block>]| {
+            pair[1].header.view > pair[0].header.view + 1
+                && pair[1].header.slot * 500 * MILLISECOND > run.start_us
+        };
+        let chain = run.simulation.get_chain();
+        let previous = &chain.windows(2).find(is_skipped).expect("the silent proposer's view is skipped")[0];
+        let slot_us = (previous.header.slot + 1) * 500 * MILLISECOND;
         for time_us in repetition_times_us.take().into_values() {
-            run.trial.record_figure("ms from the slot to a repetition", time_us / MILLISECOND % 500, 220);
+            let delay_us = time_us.saturating_sub(slot_us);
+            run.trial.record_figure("ms from the slot to a repetition", delay_us / MILLISECOND, 220);
         }
         run.simulation.finish()
     });
@@ -188,7 +199,9 @@ fn slow_hosts_cause_no_refusal_and_few_repetitions() {
             run.simulation.hosts[0].cpu_slowdown = cpu_slowdown;
             run.simulation.run_for(5 * SECOND)?;
             let sent_counts = record_messages(&mut run.simulation, |_, message| match message {
-                Message::Transactions { transactions, .. } => Some(transactions.len()),
+                Message::Lane(
+                    LaneMessage::Transactions { segment, .. } | LaneMessage::Offer { segment, .. },
+                ) => Some(segment.entries.len()),
                 _ => None,
             });
             run.apply_load(&[Sender::new(0..40, 262_000, 2000..=3000)], 30)?;

@@ -8,10 +8,7 @@ use tiercert_protocol::{Acknowledgement, BatchId, LaneEntry, LaneMessage, Messag
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
 use tiercert_types::{Level, Parameters, Transaction, ValidatorIndex, View, development::Faults};
 
-use crate::{
-    admission::build_four_regions, load::*, packets::start_on_links, slow_links::check_overload, support::*,
-    trials::run_trials,
-};
+use crate::{load::*, packets::start_on_links, support::*, trials::run_trials};
 
 const VALIDATOR_COUNT: usize = 13;
 /// At 200 transactions a second, blocks carry the first size inline, and the second needs batches.
@@ -197,14 +194,6 @@ fn extreme_values_in_messages_do_no_harm() -> TestResult {
         simulation.require_inclusion(&[0, 2, 3])?;
     }
     simulation.finish()
-}
-
-/// The load is 1.2 times the links of one region, which no quorum needs.
-#[test]
-fn slow_region_keeps_up_under_a_cap_on_the_rate_of_the_chain() {
-    let mut config = build_four_regions(16);
-    config.parameters.max_block_bytes = 192 << 10;
-    check_overload(config, &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
 }
 
 /// f validators use `tactic`, among them the regular source of a region.

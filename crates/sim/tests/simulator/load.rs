@@ -149,8 +149,11 @@ impl<'a> Run<'a> {
         let mut outcomes = Vec::new();
         for Submission { id, client, entry, time_us, refusal } in &self.submissions {
             outcomes.resize_with(outcomes.len().max(client + 1), Outcome::default);
+            let refusal = refusal.or(self.simulation.find_late_refusal(*entry, *id));
+            let is_overloaded = refusal == Some(Refusal::Overloaded);
+            assert!(!(is_overloaded && heights.contains_key(id)), "the refused transaction {id} is final");
             match heights.get(id).and_then(|&height| times_us.get(&(*entry, height))) {
-                _ if *refusal == Some(Refusal::Overloaded) => outcomes[*client].refused_count += 1,
+                _ if is_overloaded => outcomes[*client].refused_count += 1,
                 _ if refusal.is_some() => outcomes[*client].unready_count += 1,
                 Some(full_us) => outcomes[*client].latencies_ms.push((full_us - time_us) / MILLISECOND),
                 None => outcomes[*client].failed_count += 1,

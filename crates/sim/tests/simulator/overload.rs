@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tiercert_protocol::{Hop, Message};
+use tiercert_protocol::{LaneMessage, Message};
 use tiercert_sim::{Config, ProcessId};
 use tiercert_types::{Level, development::Faults};
 
@@ -132,17 +132,17 @@ fn peak_load_is_served_from_its_first_second() {
 }
 
 #[test]
-fn ordinary_load_is_final_within_a_second_and_offered_once() {
+fn ordinary_load_is_final_within_a_second_and_sent_to_a_source_once() {
     run_trials(get_seed_count(), |trial| {
         let mut run = Run::start(trial, Config::new(31), Some(1000))?;
-        let offer_counts = record_messages(&mut run.simulation, |_, message| match message {
-            Message::Transactions { transactions, hop: Hop::Direct, .. } => Some(transactions.len()),
+        let sent_counts = record_messages(&mut run.simulation, |_, message| match message {
+            Message::Lane(LaneMessage::Transactions { segment, .. }) => Some(segment.entries.len()),
             _ => None,
         });
         run.apply_load(&[Sender::new(0..31, 100_000, SMALL_BYTES)], 16)?;
         run.finish_without_refusal(1000)?;
-        let percent = offer_counts.borrow().iter().sum::<usize>() * 100 / run.submissions.len();
-        run.trial.record_figure("offers per 100 transactions", percent as u64, 105);
+        let percent = sent_counts.borrow().iter().sum::<usize>() * 100 / run.submissions.len();
+        run.trial.record_figure("transmissions per 100 transactions", percent as u64, 105);
         Ok(())
     });
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{Message, Proposal, RegionLimit, StripeLayout, Transit};
+use tiercert_protocol::{Message, Proposal, StripeLayout, Transit};
 use tiercert_sim::{
     Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation, mock::MockScheme,
 };
@@ -124,7 +124,7 @@ fn votes_with_opposite_keys_get_no_correct_combiner_blamed() -> TestResult {
 /// The tests run with overflow checks, so an integer that would wrap in a release is a panic here.
 #[test]
 fn proposal_with_any_number_at_its_bound_overflows_nothing() -> TestResult {
-    let edits: [fn(&mut Proposal, u64); 10] = [
+    let edits: [fn(&mut Proposal, u64); 8] = [
         |proposal, value| proposal.header.epoch = value,
         |proposal, value| proposal.header.height = value,
         |proposal, value| proposal.header.view = value,
@@ -132,8 +132,6 @@ fn proposal_with_any_number_at_its_bound_overflows_nothing() -> TestResult {
         |proposal, value| proposal.header.transaction_count = value as u32,
         |proposal, value| proposal.layout.body_bytes = value as u32,
         |proposal, value| proposal.layout.data_count = value as u8,
-        |proposal, value| proposal.region_limit = Some(RegionLimit { body_bytes: value as u32, region: 0 }),
-        |proposal, value| proposal.region_limit = Some(RegionLimit { body_bytes: 1, region: value as u32 }),
         |proposal, value| proposal.transits = vec![Transit { via: value as u32, destination: 0 }],
     ];
     for edit in edits {

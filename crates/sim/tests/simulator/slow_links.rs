@@ -7,9 +7,9 @@ use std::{
 
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path, Topology, VirtualNetwork};
-use tiercert_protocol::Message;
+use tiercert_protocol::{Acknowledgement, BatchId, LaneMessage, Message};
 use tiercert_sim::{Config, SECOND, Violation};
-use tiercert_types::Level;
+use tiercert_types::{Level, ValidatorIndex};
 
 use crate::{
     admission::build_four_regions,
@@ -66,13 +66,16 @@ fn run_overload(
     Ok(unready_count)
 }
 
-pub fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
+fn check_overload(config: Config, mbit_s: &[u64], sender: Sender) {
     run_trials(get_seed_count() / 2, |trial| run_overload(trial, config.clone(), mbit_s, &sender).map(drop));
 }
 
+/// The load is 1.2 times the links of that region. Only a cap on the chain's rate lets it keep up.
 #[test]
 fn slow_region_that_no_quorum_needs_keeps_up() {
-    check_overload(build_four_regions(16), &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
+    let mut config = build_four_regions(16);
+    config.parameters.max_block_bytes = 192 << 10;
+    check_overload(config, &[100, 100, 100, 10], Sender::new(0..16, 1_500_000, MEDIUM_BYTES));
 }
 
 #[test]
@@ -102,62 +105,53 @@ fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
     result.expect("another limit was missed");
 }
 
+/// With that, the `byzantine` validators seem to have links and disks without any capacity.
+fn withhold_acknowledgements(run: &mut Run, byzantine: &[ValidatorIndex]) {
+    let byzantine = byzantine.to_vec();
+    run.simulation.network.filter = Some(Box::new(
+        move |message| !matches!(message, Message::Lane(LaneMessage::Acknowledgements(all)) if all.iter().any(|one| byzantine.contains(&one.validator))),
+    ));
+}
+
+/// Each of `byzantine` tells every validator that no batch is held, and that its own lane is limited without end.
+fn send_false_reports(run: &mut Run, byzantine: &[ValidatorIndex]) {
+    for (&validator, process) in byzantine
+        .iter()
+        .flat_map(|sender| (0..run.simulation.processes.len()).map(move |other| (sender, other)))
+        .collect::<Vec<_>>()
+    {
+        let id = BatchId { source: to_index(process), sequence: 0 };
+        let acknowledgement = Acknowledgement { validator, id, repair_wait_us: u32::MAX };
+        let tip = LaneMessage::Tip { quorum_tip: 0, limited_tip: u64::MAX };
+        for message in [LaneMessage::Acknowledgements(vec![acknowledgement]), tip] {
+            run.simulation.deliver_message(validator, process, Message::Lane(message));
+        }
+    }
+}
+
 fn check_false_reports(byzantine: &[usize], bytes_per_second: u64) {
     run_trials(get_seed_count() / 2, |trial| {
         let byzantine = Vec::from_iter(byzantine.iter().copied().map(to_index));
         let mut run =
             Run::start(trial, Config { byzantine: byzantine.clone(), ..build_four_regions(16) }, None)?;
+        withhold_acknowledgements(&mut run, &byzantine);
         for _ in 0..15 {
-            for (&sender, process) in
-                byzantine.iter().flat_map(|sender| (0..16).map(move |other| (sender, other)))
-            {
-                run.simulation.inject_message(sender, process, Message::BlockLimit { body_bytes: 0 });
-            }
+            send_false_reports(&mut run, &byzantine);
             run.apply_load(&[Sender::new(0..3, bytes_per_second, 2000..=3000)], 1)?;
         }
         run.finish_without_refusal(3000)
     });
 }
 
-/// Half of a region has no effect, and a whole one leaves blocks of 150 KiB.
 #[test]
 fn false_reports_of_a_slow_region_have_a_bounded_effect() {
     check_false_reports(&[3, 7], 1_500_000);
     check_false_reports(&[3, 7, 11, 15], 200_000);
 }
 
-/// A known issue: `journal/bug-k5-faulty-region-limits-blocks.md`.
 #[test]
-#[should_panic(expected = "misses in")]
 fn false_reports_of_a_whole_region_do_not_limit_the_load() {
     check_false_reports(&[3, 7, 11, 15], 1_500_000);
-}
-
-/// One of four regions has links of half the load. After 20 s another region fails, so every quorum needs the slow one.
-/// Returns the number of blocks of the next 15 s.
-fn count_blocks_after_region_loss(trial: &mut Trial, delivers_reports: bool) -> Result<u64, Violation> {
-    let mut run = start_run(trial, build_four_regions(16), &[1000, 1000, 1000, 10])?;
-    run.simulation.network.filter = Some(Box::new(move |message| {
-        delivers_reports || !matches!(message, Message::BlockLimit { .. } | Message::CatchUpLimit { .. })
-    }));
-    run.apply_load(&[Sender::new(0..3, 2_600_000, MEDIUM_BYTES)], 20)?;
-    [0, 4, 8, 12].into_iter().for_each(|process| run.simulation.crash(process));
-    run.simulation.run_for(2 * SECOND)?;
-    let height = run.simulation.get_height(1, Level::Full);
-    run.simulation.run_for(15 * SECOND)?;
-    Ok(run.simulation.get_height(1, Level::Full).distance_from(height))
-}
-
-/// A faulty region can send the same reports, so proposers cannot ignore only the false ones.
-#[test]
-fn finality_survives_the_loss_of_a_region_only_if_proposers_follow_a_slow_one() {
-    run_trials(1, |trial| {
-        let block_count = count_blocks_after_region_loss(trial, true)?;
-        trial.record_figure("missed slots with the reports", 30u64.saturating_sub(block_count), 10);
-        let block_count = count_blocks_after_region_loss(trial, false)?;
-        trial.record_figure("blocks without the reports", block_count, 0);
-        Ok(())
-    });
 }
 
 /// Each batch alone would be accepted whole. Together they are twice what the links carry within the lifetime.
@@ -267,21 +261,16 @@ fn overload_of_slow_disks_keeps_rounds_within_1500_ms() {
     });
 }
 
-/// Of seven validators, f report a rate of 0. The load is four times what the smallest limit carries.
+/// Of seven validators, f acknowledge no batch.
 #[test]
 fn false_disk_rates_do_not_limit_the_load() {
     run_trials(2, |trial| {
-        let mut run =
-            Run::start(trial, Config { byzantine: vec![to_index(5), to_index(6)], ..Config::new(7) }, None)?;
+        let byzantine = [5, 6].map(to_index);
+        let mut run = Run::start(trial, Config { byzantine: byzantine.into(), ..Config::new(7) }, None)?;
+        withhold_acknowledgements(&mut run, &byzantine);
         let mut bytes_per_second = 0;
         for _ in 0..5 {
-            for (sender, process) in (5..7).flat_map(|sender| (0..5).map(move |process| (sender, process))) {
-                run.simulation.inject_message(
-                    to_index(sender),
-                    process,
-                    Message::DiskRate { bytes_per_ms: 0 },
-                );
-            }
+            send_false_reports(&mut run, &byzantine);
             bytes_per_second = run.apply_load(&[Sender::new(0..5, 1_100_000, MEDIUM_BYTES)], 4)?;
         }
         run.trial.record_figure(
@@ -293,14 +282,13 @@ fn false_disk_rates_do_not_limit_the_load() {
     });
 }
 
-/// A known issue: `journal/bug-slow-disks-prolong-rounds.md`. Of 19 validators, f are down.
+/// Of 19 validators, f are down.
 #[test]
-#[should_panic(expected = "misses in 1 seeds")]
 fn overload_of_one_slow_disk_that_a_large_quorum_needs_keeps_rounds_within_1500_ms() {
     check_overload_of_one_slow_disk_among_19(build_one_region(19));
 }
 
-pub fn check_overload_of_one_slow_disk_among_19(config: Config) {
+fn check_overload_of_one_slow_disk_among_19(config: Config) {
     run_trials(1, |trial| {
         let mut run = Run::start(trial, config.clone().with_hosts(19, 4), None)?;
         run.simulation.hosts[2].disk_bytes_per_us = 1;
@@ -345,12 +333,12 @@ fn start_with_one_slow_link(
     Ok(run)
 }
 
-pub fn build_one_region(validator_count: usize) -> Config {
+fn build_one_region(validator_count: usize) -> Config {
     Config { regions: vec![0; validator_count], delays_ms: vec![vec![0]], ..Config::new(validator_count) }
 }
 
 /// Validator 0 has a link of 10 Mbit/s, and f others are down. Measures after 20 s of the overload.
-pub fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_round_ms: u64) {
+fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_round_ms: u64) {
     run_trials(seed_count, |trial| {
         let (validator_count, policy) =
             (config.regions.len(), ExcessPolicy::Queue(Duration::from_millis(100)));
@@ -373,9 +361,7 @@ pub fn check_overload_of_one_slow_link(config: Config, seed_count: u64, max_roun
     });
 }
 
-/// A known issue: `journal/bug-one-slow-link-prolongs-rounds.md`.
 #[test]
-#[should_panic(expected = "misses in 2 seeds")]
 fn overload_of_one_slow_link_that_the_quorum_needs_keeps_rounds_within_1500_ms() {
     check_overload_of_one_slow_link(build_one_region(7), 2, 1500);
 }

@@ -7,9 +7,9 @@ use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{
     Acknowledgement, AnswerGroup, BatchHeader, BatchId, BatchStripes, BlockId, BlockParts, Condition,
     EvidenceRequest, Fact, FullProof, Hop, LaneEntry, LaneMessage, MergeRequest, Message, NoncePath,
-    Progress, Proposal, QueryReason, RecoveryResponse, RegionLimit, RequestKind, Route, RoutedMessage, Scope,
-    Segment, ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, StripeLayout, SurveyOptions,
-    SurveyStep, Transit,
+    Progress, Proposal, QueryReason, RecoveryResponse, RequestKind, Route, RoutedMessage, Scope, Segment,
+    ShareRoute, SignedBatchHeader, SignedEvidence, SignedExecution, StripeLayout, SurveyOptions, SurveyStep,
+    Transit,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ByteArray, Certificate, Commitments, Execution, ExecutionVote, FullCertificate,
@@ -19,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "6f725e1086472405c5c85457c8c080db80e95c30a264c9f2feb7436882b3047a"),
+    (5, "b519eda8a04290c165a9669bf8e07ea3fc1fe8fc7ac0ad9bb1d1a6c579c503d7"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -119,7 +119,6 @@ fn build_samples() -> Vec<Message> {
     let proposal = Proposal {
         transits: vec![Transit { via: 14, destination: 15 }],
         absent: Some(part.clone()),
-        region_limit: Some(RegionLimit { body_bytes: 16, region: 17 }),
         execution_certificates: vec![aggregate.clone()],
         evidence: vec![certificate.clone()],
         ..Proposal::for_whole_block(&block, certificates.clone())
@@ -199,11 +198,7 @@ fn build_samples() -> Vec<Message> {
         Message::HeightQuery { height, reason: QueryReason::Repair },
         Message::HeightQuery { height, reason: QueryReason::CatchUp { parent: Some(proposer) } },
         Message::StoredHeights { first: height, last: Height(29) },
-        Message::BlockLimit { body_bytes: 30 },
-        Message::CatchUpLimit { body_bytes: 33 },
-        Message::DiskRate { bytes_per_ms: 34 },
         Message::Chunks { batch: tiercert_dkg::ChunkBatch { height, chunks: Vec::new() }, hop: Hop::Shard },
-        Message::SpaceClaim,
         Message::Shutdown,
         Message::DrainAnnouncement,
         Message::DrainObjection,
@@ -216,7 +211,6 @@ fn build_samples() -> Vec<Message> {
         samples.push(Message::CheckedShares { block_id, shares, route });
     }
     for hop in [Hop::Direct, Hop::Shard, Hop::Region] {
-        samples.push(Message::Transactions { transactions: vec![(32, transaction.clone())], hop });
         samples.push(Message::Nonce { nonce, hop });
         let execution = Execution {
             app_height: 35,

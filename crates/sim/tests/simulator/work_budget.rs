@@ -1,45 +1,51 @@
 //! Input whose cost exceeds that of its message is charged what it costs.
 
-use tiercert_protocol::{Hop, Message};
+use tiercert_protocol::{LaneEntry, LaneMessage, Message, Segment};
 use tiercert_sim::{Config, SECOND, Simulation};
 use tiercert_types::{
-    MAX_PAYLOAD_BYTES, Transaction,
+    MAX_PAYLOAD_BYTES, Transaction, View,
     development::{CombineMode, Faults},
 };
 
 use crate::support::*;
 
+/// Returns the start of a stream for the proposer of `view`, or without that for a source.
+fn build_message(transactions: Vec<Transaction>, stream_id: u64, view: Option<View>) -> Message {
+    let entries = transactions.into_iter().map(|transaction| LaneEntry { transaction, gas: 0 }).collect();
+    let segment = Segment { stream_id, offset: 0, entries };
+    Message::Lane(match view {
+        Some(view) => LaneMessage::Offer { segment, view, destination: None },
+        None => LaneMessage::Transactions { segment, needs_receipt: false },
+    })
+}
+
 #[test]
 fn transactions_of_a_peer_are_dropped_unread_after_many_useless_ones() -> TestResult {
-    for is_repeated in [true, false] {
+    for (is_repeated, is_offer) in [(true, true), (false, true), (true, false), (false, false)] {
         let mut simulation = start_cluster(build_config(7, &[1, 4]))?;
+        let view = is_offer.then(|| View(get_diagnostics(&simulation, 0).statistics.view + 1));
         for batch in 0..40u32 {
             // A new transaction expires before a block can take it.
             let expires_at_ms =
                 simulation.create_transaction(0, if is_repeated { 60_000 } else { 0 }).expires_at_ms;
             let first_number = if is_repeated { 0 } else { batch * 13_000 };
-            let build_transaction = |number: u32| {
-                (0, Transaction { payload: number.to_be_bytes().to_vec().into(), expires_at_ms })
-            };
+            let build_transaction =
+                |number: u32| Transaction { payload: number.to_be_bytes().to_vec().into(), expires_at_ms };
             let transactions = (first_number..first_number + 13_000).map(build_transaction).collect();
-            simulation.inject_message(
-                to_index(1),
-                0,
-                Message::Transactions { transactions, hop: Hop::Direct },
-            );
+            simulation.inject_message(to_index(1), 0, build_message(transactions, first_number.into(), view));
             simulation.run_for(0)?;
         }
         // The sender of a malformed message is blamed if that is read.
         for sender in [1, 4] {
-            let transactions = vec![(0, simulation.create_transaction(MAX_PAYLOAD_BYTES + 1, 1000))];
-            simulation.inject_message(
-                to_index(sender),
-                0,
-                Message::Transactions { transactions, hop: Hop::Direct },
-            );
+            let transactions = vec![simulation.create_transaction(MAX_PAYLOAD_BYTES + 1, 1000)];
+            simulation.inject_message(to_index(sender), 0, build_message(transactions, 0, view));
             simulation.run_for(0)?;
         }
-        assert_eq!(get_diagnostics(&simulation, 0).statistics.blamed, [4], "is_repeated {is_repeated}");
+        assert_eq!(
+            get_diagnostics(&simulation, 0).statistics.blamed,
+            [4],
+            "is_repeated {is_repeated}, is_offer {is_offer}"
+        );
     }
     Ok(())
 }

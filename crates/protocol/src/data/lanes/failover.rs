@@ -83,6 +83,11 @@ impl Progress {
         (self.asked_at_us, self.requested_at_us) = (None, None);
     }
 
+    /// Whether every sent entry is final or expired.
+    pub fn is_settled(&self) -> bool {
+        self.sent_entries.is_empty()
+    }
+
     pub fn remove_final_entries(&mut self, pool: &Pool) {
         while self.sent_entries.pop_front_if(|sent| pool.get_entry(sent.entry_id).is_none()).is_some() {}
     }

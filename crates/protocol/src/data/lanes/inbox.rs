@@ -6,7 +6,7 @@ use tiercert_types::{ValidatorIndex, View};
 
 use super::{
     closing::MAX_LOOKAHEAD_VIEWS,
-    stream::{StreamReceiver, get_memory_bytes},
+    stream::{StreamReceiver, get_memory_bytes, sum_cost_us},
 };
 use crate::{
     chain::Chain,
@@ -39,6 +39,7 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    /// Returns the price of the entries that no block can take now: those of `segment`, or of a stream that it replaces.
     pub fn insert_offer(
         &mut self,
         sender: ValidatorIndex,
@@ -46,21 +47,32 @@ impl Inbox {
         view: View,
         chain: &Chain,
         context: &Context,
-    ) {
+    ) -> u64 {
         if view < chain.get_view().saturating_sub(1) || view > chain.get_view() + 2 * MAX_LOOKAHEAD_VIEWS {
-            return;
+            return sum_cost_us(&segment.entries);
         }
+        let mut waste_us = 0;
         if !self.streams.contains_key(&segment.stream_id) {
-            self.open_stream(sender, segment.stream_id, view, context);
+            let replaced = self.open_stream(sender, segment.stream_id, view, context);
+            waste_us = replaced
+                .filter(|old| old.view >= chain.get_view())
+                .map_or(0, |old| sum_cost_us(&old.entries));
         }
         let stream = self.streams.get_mut(&segment.stream_id).expect("the stream was opened");
-        let entries = stream.receiver.insert_segment(segment, stream.room_bytes);
+        let entries = stream.receiver.insert_segment(segment, stream.room_bytes, &mut waste_us);
         stream.room_bytes = stream.room_bytes.saturating_sub(entries.iter().map(get_memory_bytes).sum());
         stream.entries.extend(entries);
+        waste_us
     }
 
-    /// Replaces the oldest stream of an `owner` that has too many.
-    fn open_stream(&mut self, owner: ValidatorIndex, stream_id: u64, view: View, context: &Context) {
+    /// Replaces and returns the oldest stream of an `owner` that has too many.
+    fn open_stream(
+        &mut self,
+        owner: ValidatorIndex,
+        stream_id: u64,
+        view: View,
+        context: &Context,
+    ) -> Option<Stream> {
         let (config, topology) = (&context.config, &context.config.topology);
         let max_bytes = BLOCK_COUNT * config.parameters.max_block_bytes;
         let (max_count, weight, room_bytes) = if is_source(owner, &context.get_current_roles(), topology) {
@@ -69,14 +81,13 @@ impl Inbox {
             (1, 1, max_bytes / config.validator_count)
         };
         let owned = self.streams.iter().filter(|(_, stream)| stream.owner == owner);
-        if owned.clone().count() >= max_count
-            && let Some((&oldest_id, _)) = owned.min_by_key(|(_, stream)| stream.view)
-        {
-            self.streams.remove(&oldest_id);
-        }
+        let is_full = owned.clone().count() >= max_count;
+        let oldest_id = owned.min_by_key(|(_, stream)| stream.view).map(|(&id, _)| id);
+        let replaced = oldest_id.filter(|_| is_full).and_then(|id| self.streams.remove(&id));
         let (receiver, entries, room_bytes) =
             (StreamReceiver::default(), Vec::new(), room_bytes.min(MAX_STREAM_BYTES));
         self.streams.insert(stream_id, Stream { owner, view, weight, receiver, room_bytes, entries });
+        replaced
     }
 
     pub fn remove_old_streams(&mut self, chain: &Chain) {

@@ -1,24 +1,26 @@
 //! As an entry validator, streams the transactions of clients to one source, as fast as that takes them.
+//!
+//! The stream's window is also the *credit* for admission. So a transaction is accepted only shortly before a batch or an
+//! offer has it, at any rate of the lane.
 
 use std::collections::VecDeque;
 
-use tiercert_types::{Block, ValidatorIndex};
+use tiercert_types::{Block, ClientId, ValidatorIndex};
 
 use super::{
-    allowance::Allowance,
     failover::{FailedSources, LaneState, Progress},
-    fair_queue::FairQueue,
     offers::Offers,
-    recent_bytes::RecentBytes,
+    publisher::{get_max_batch_bytes, scale_to_batch},
     store::Store,
-    stream::StreamSender,
+    stream::{MAX_INTERVAL_US, MIN_INTERVAL_US, StreamSender},
     window::LIMITED_US,
 };
 use crate::{
     chain::Chain,
     data::{
-        batching::{MAX_INTERVAL_US, MIN_INTERVAL_US},
+        fair_queue::FairQueue,
         pool::{Entry, EntryId, Pool},
+        recent_bytes::RecentBytes,
     },
     message::{LaneEntry, LaneMessage, Message},
     overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
@@ -27,6 +29,8 @@ use crate::{
 /// The entry validators of a region may have this much at their source, and what that took in `WINDOW_US`.
 const MIN_WINDOW_BYTES: usize = 96 << 10;
 const WINDOW_US: u64 = 300_000;
+/// A source has failed if it takes nothing of a full window for this multiple of `inclusion_us`.
+const BLOCKED_FACTOR: u64 = 3;
 /// While transactions flow, receipts are this far apart at most. They show a frozen source long before the blocks do.
 const RECEIPT_INTERVAL_US: u64 = 250_000;
 /// The time between two messages near a slot.
@@ -40,21 +44,21 @@ const LARGE_SET_FAILURE_COUNT: usize = 2;
 #[derive(Default)]
 struct Stream {
     sender: StreamSender,
-    /// By client.
-    unsent: FairQueue<u64, EntryId>,
-    /// The sizes of the entries that the source has not taken, and their sum.
-    untaken_sizes: VecDeque<usize>,
+    unsent: FairQueue<ClientId, EntryId>,
+    /// The weights of the entries that the source has not taken, and their sum.
+    untaken_weights: VecDeque<usize>,
     untaken_bytes: usize,
     taken_count: u64,
     progress: Progress,
     /// Monotonic times.
     send_at_us: u64,
     receipt_at_us: u64,
+    /// The last time at which an entry was sent or taken.
+    moved_at_us: u64,
     limited_until_us: u64,
 }
 
 pub struct Intake {
-    pub allowance: Allowance,
     source: Option<ValidatorIndex>,
     failed_sources: FailedSources,
     stream: Stream,
@@ -68,6 +72,21 @@ fn build_lane_entry(entry: &Entry) -> LaneEntry {
     LaneEntry { transaction: entry.transaction.clone(), gas: entry.gas_wanted }
 }
 
+fn get_min_window_bytes(context: &Context) -> usize {
+    MIN_WINDOW_BYTES.min(get_max_batch_bytes(context))
+}
+
+/// This validator's part of the least window.
+fn get_own_min_bytes(context: &Context) -> usize {
+    get_min_window_bytes(context).div_ceil(context.config.topology.regions[context.config.region].len())
+}
+
+/// What `entry` takes of a window: its size, or more if a batch holds so few transactions that their number is the limit.
+fn compute_weight(entry: &Entry, context: &Context) -> usize {
+    let batch_count = scale_to_batch(context.config.get_max_transaction_count(), context);
+    entry.transaction.get_encoded_size().max(get_min_window_bytes(context) / batch_count)
+}
+
 /// The time until the next message. It shrinks as the moment nears at which a source must reach the farthest proposer.
 fn compute_interval_us(context: &Context) -> u64 {
     let (slots, timeouts, now) = (&context.config.slots, &context.timeouts, context.get_cluster_time());
@@ -77,12 +96,25 @@ fn compute_interval_us(context: &Context) -> u64 {
 
 impl Intake {
     pub fn new(hedges: Offers) -> Self {
-        let (allowance, source, failed_sources, stream, taken_bytes, last_hedged_id) = Default::default();
-        Self { allowance, source, failed_sources, stream, taken_bytes, hedges, last_hedged_id }
+        let (source, failed_sources, stream, taken_bytes, last_hedged_id) = Default::default();
+        Self { source, failed_sources, stream, taken_bytes, hedges, last_hedged_id }
     }
 
-    pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry) {
-        self.stream.unsent.push(entry.flow, entry.transaction.get_encoded_size(), entry_id);
+    pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry, context: &Context) {
+        self.stream.unsent.push(entry.client, compute_weight(entry, context), entry_id);
+    }
+
+    fn compute_window_bytes(&mut self, context: &Context) -> usize {
+        get_own_min_bytes(context) + self.taken_bytes.sum_bytes(context)
+    }
+
+    /// Whether the source would soon take one more transaction. Unless the lane is limited, the credit exceeds the window, so
+    /// that an ordinary load waits for no receipt.
+    pub fn has_credit(&mut self, context: &Context) -> bool {
+        let is_limited = context.now.monotonic_us < self.stream.limited_until_us;
+        let extra_bytes = if is_limited { 0 } else { get_own_min_bytes(context) };
+        let backlog_bytes = self.stream.untaken_bytes + self.stream.unsent.get_total_bytes();
+        self.source.is_some() && backlog_bytes < self.compute_window_bytes(context) + extra_bytes
     }
 
     pub fn get_source(&self) -> Option<ValidatorIndex> {
@@ -109,22 +141,25 @@ impl Intake {
         is_limited: bool,
         context: &Context,
     ) -> bool {
-        let stream = &mut self.stream;
+        let (had_credit, stream) = (self.has_credit(context), &mut self.stream);
         if (self.source, stream.sender.stream_id) != (Some(sender), stream_id) {
             return false;
         }
-        let new_count = taken_count.saturating_sub(stream.taken_count).min(stream.untaken_sizes.len() as u64);
-        let new_bytes = stream.untaken_sizes.drain(..new_count as usize).sum();
+        let new_count =
+            taken_count.saturating_sub(stream.taken_count).min(stream.untaken_weights.len() as u64);
+        let new_bytes = stream.untaken_weights.drain(..new_count as usize).sum();
         stream.untaken_bytes -= new_bytes;
         stream.taken_count += new_count;
+        if new_count > 0 {
+            stream.moved_at_us = context.now.monotonic_us;
+        }
         stream.receipt_at_us = context.now.monotonic_us;
         stream.progress.record_receipt();
         if is_limited {
             stream.limited_until_us = context.get_deadline_us(LIMITED_US);
         }
         self.taken_bytes.add_bytes(new_bytes, WINDOW_US, context);
-        self.allowance.record_own_bytes(new_bytes, context);
-        self.has_unsent()
+        self.has_unsent() || !had_credit
     }
 
     fn get_lane_state(&self, store: &Store, context: &Context) -> LaneState {
@@ -141,11 +176,15 @@ impl Intake {
     /// Leaves a source that has failed, and starts to hedge.
     fn check_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
         let (state, Some(source)) = (self.get_lane_state(store, context), self.source) else { return };
-        self.allowance.update_burst(state == LaneState::Limited, context);
-        let Stream { progress, sender, .. } = &mut self.stream;
+        let window_bytes = self.compute_window_bytes(context);
+        let Stream { progress, sender, untaken_bytes, moved_at_us, .. } = &mut self.stream;
         progress.remove_final_entries(pool);
-
-        let has_failed = progress.has_stalled(state, self.failed_sources.count(), store, context)
+        // The other timeouts end with the last entry, which may expire or reach a block by another way.
+        let is_blocked = progress.is_settled()
+            && *untaken_bytes >= window_bytes
+            && *moved_at_us + BLOCKED_FACTOR * context.timeouts.inclusion_us <= context.now.monotonic_us;
+        let has_failed = is_blocked
+            || progress.has_stalled(state, self.failed_sources.count(), store, context)
             || progress.poll_silence((source, sender), store, context, outbox);
         let needs_hedge =
             has_failed || (state == LaneState::Offering && progress.poll_hedge(context, outbox));
@@ -161,24 +200,22 @@ impl Intake {
         }
     }
 
-    pub fn poll(
-        &mut self,
-        pool: &Pool,
-        store: &Store,
-        chain: &Chain,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn update_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
         self.check_source(pool, store, context, outbox);
-        let has_backlog = pool.get_bytes(context.config.index) > HEDGE_BYTES;
+        let has_backlog = pool.get_memory_bytes() > HEDGE_BYTES;
         let source = self.failed_sources.select_source(self.source, has_backlog, store, context);
         if self.source.replace(source) != Some(source) {
             // The wall clock orders the streams of a restarted validator after its earlier ones.
             let stream_id = context.now.wall_us.max(self.stream.sender.stream_id + 1);
             self.stream = Stream { sender: StreamSender::new(stream_id), ..Stream::default() };
-            pool.iter().for_each(|(entry_id, entry)| self.add_entry(entry_id, entry));
+            pool.iter().for_each(|(entry_id, entry)| self.add_entry(entry_id, entry, context));
         }
-        self.send_due(source, pool, context, outbox);
+    }
+
+    pub fn poll(&mut self, pool: &Pool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        if let Some(source) = self.source {
+            self.send_due(source, pool, context, outbox);
+        }
         if pool.iter().next().is_some_and(|(entry_id, _)| entry_id <= self.last_hedged_id) {
             let iter_from = |first_id| {
                 let entries = pool.iter().skip_while(move |(entry_id, _)| *entry_id < first_id);
@@ -189,34 +226,35 @@ impl Intake {
     }
 
     fn send_due(&mut self, source: ValidatorIndex, pool: &Pool, context: &Context, outbox: &mut Outbox) {
-        let (config, stream) = (&context.config, &mut self.stream);
-        if stream.unsent.is_empty() || !outbox.timers.poll(stream.send_at_us) {
-            return;
-        }
-        let min_bytes = MIN_WINDOW_BYTES.min(config.parameters.max_block_bytes);
-        let window_bytes = min_bytes / config.topology.regions[config.region].len()
-            + 1
-            + self.taken_bytes.sum_bytes(context);
-        let mut entries = Vec::new();
-        while stream.untaken_bytes < window_bytes
-            && let Some(entry_id) = stream.unsent.pop()
-        {
-            if let Some(entry) = pool.get_entry(entry_id) {
-                stream.untaken_sizes.push_back(entry.transaction.get_encoded_size());
-                stream.untaken_bytes += entry.transaction.get_encoded_size();
-                stream.progress.record_sent(entry_id, context);
-                entries.push(build_lane_entry(entry));
-            }
-        }
+        let (window_bytes, stream) = (self.compute_window_bytes(context), &mut self.stream);
         let receipt_due_at_us = stream.receipt_at_us + RECEIPT_INTERVAL_US;
-        if entries.is_empty() {
-            // The window is full, and the source may have failed since its last receipt.
+        if stream.untaken_bytes >= window_bytes {
+            // The source may have failed since its last receipt.
             if !stream.progress.is_receipt_expected() && outbox.timers.poll(receipt_due_at_us) {
                 stream.progress.expect_receipt(context);
                 outbox.timers.start(0);
             }
             return;
         }
+        if stream.unsent.is_empty() || !outbox.timers.poll(stream.send_at_us) {
+            return;
+        }
+        let mut entries = Vec::new();
+        while stream.untaken_bytes < window_bytes
+            && let Some((_, entry_id)) = stream.unsent.pop()
+        {
+            if let Some(entry) = pool.get_entry(entry_id) {
+                let weight = compute_weight(entry, context);
+                stream.untaken_weights.push_back(weight);
+                stream.untaken_bytes += weight;
+                stream.progress.record_sent(entry_id, context);
+                entries.push(build_lane_entry(entry));
+            }
+        }
+        if entries.is_empty() {
+            return;
+        }
+        stream.moved_at_us = context.now.monotonic_us;
         let needs_receipt = 2 * stream.untaken_bytes >= window_bytes
             || (receipt_due_at_us <= context.now.monotonic_us && !stream.progress.is_receipt_expected());
         if needs_receipt {
@@ -228,7 +266,7 @@ impl Intake {
             outbox.send([source], Message::Lane(LaneMessage::Transactions { segment, needs_receipt }));
         }
         let interval_us =
-            if stream.unsent.is_empty() { compute_interval_us(context) } else { MIN_INTERVAL_US };
+            if stream.untaken_bytes < window_bytes { compute_interval_us(context) } else { MIN_INTERVAL_US };
         stream.send_at_us = context.get_deadline_us(interval_us);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tiercert_types::{MAX_PAYLOAD_BYTES, ValidatorIndex};
 
-use super::{Lanes, publisher::get_max_batch_bytes};
+use super::{Lanes, publisher::get_max_batch_bytes, stream::sum_cost_us};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     data::sources::is_source,
@@ -36,7 +36,7 @@ fn is_well_formed(BatchStripes { batch, stripes, announced, .. }: &BatchStripes,
 }
 
 impl Lanes {
-    /// Returns whether a pass is needed.
+    /// Sets `needs_pass` if one is needed. Returns the price of the transactions of `sender` that have proved useless.
     pub fn handle_message(
         &mut self,
         sender: ValidatorIndex,
@@ -44,7 +44,7 @@ impl Lanes {
         chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) -> u64 {
         let config = &context.config;
         match message {
             LaneMessage::Transactions { segment, .. } | LaneMessage::Offer { segment, .. }
@@ -56,19 +56,21 @@ impl Lanes {
                 if needs_receipt {
                     self.source.queue.request_receipt(sender, segment.stream_id, context);
                 }
-                let byte_count = self.source.queue.insert_segment(sender, segment, context);
+                let (byte_count, waste_us) = self.source.queue.insert_segment(sender, segment, context);
                 self.source.record_received_bytes(byte_count, context);
-                return true;
+                self.needs_pass = true;
+                return waste_us;
             }
             LaneMessage::ReceiptRequest { stream_id } => {
                 self.source.queue.request_receipt(sender, stream_id, context);
-                return true;
+                self.needs_pass = true;
             }
             LaneMessage::Receipt { stream_id, taken_count, is_limited } => {
-                return self.intake.handle_receipt((sender, stream_id), taken_count, is_limited, context);
+                self.needs_pass |=
+                    self.intake.handle_receipt((sender, stream_id), taken_count, is_limited, context);
             }
             LaneMessage::Offer { segment, view, destination: None } => {
-                self.inbox.insert_offer(sender, segment, view, chain, context)
+                return self.inbox.insert_offer(sender, segment, view, chain, context);
             }
             LaneMessage::Offer { segment, view, destination: Some(destination) } => {
                 if destination.as_usize() < config.validator_count
@@ -78,11 +80,13 @@ impl Lanes {
                         [destination],
                         Message::Lane(LaneMessage::Offer { segment, view, destination: None }),
                     );
+                } else {
+                    return sum_cost_us(&segment.entries);
                 }
             }
             LaneMessage::Stripes(message) if !is_well_formed(&message, context) => outbox.blame_relay(sender),
             LaneMessage::Stripes(message) => {
-                return self.handle_stripes(sender, message, chain, context, outbox);
+                self.needs_pass |= self.handle_stripes(sender, message, chain, context, outbox);
             }
             LaneMessage::StripeRequest { id, stripes, is_query } => {
                 if let Some(batch) = self.store.get_batch_mut(id) {
@@ -90,14 +94,14 @@ impl Lanes {
                 }
             }
             LaneMessage::Acknowledgements(acknowledgements) => {
-                return self.handle_acknowledgements(sender, acknowledgements, context);
+                self.needs_pass |= self.handle_acknowledgements(sender, acknowledgements, context);
             }
             LaneMessage::Tip { quorum_tip, limited_tip } => {
                 self.store.record_tip(sender, quorum_tip, limited_tip)
             }
             LaneMessage::Equivocation(batches) => self.handle_equivocation(sender, batches, context, outbox),
         }
-        false
+        0
     }
 
     /// A validator speaks for itself, and in a large set for its shard.

@@ -10,11 +10,9 @@
 //! fetched as if its body had arrived whole.
 
 mod acknowledger;
-mod allowance;
 mod closing;
 mod cuts;
 mod failover;
-mod fair_queue;
 mod inbox;
 mod intake;
 mod messages;
@@ -22,12 +20,12 @@ mod offers;
 mod payload;
 mod publisher;
 mod queue;
-mod recent_bytes;
 mod recent_delay;
 mod selection;
 mod source;
 mod store;
 mod stream;
+mod sync_rate;
 mod window;
 
 use std::collections::BTreeSet;
@@ -35,6 +33,7 @@ use std::collections::BTreeSet;
 use tiercert_consensus::is_includable;
 use tiercert_types::{Block, ValidatorIndex};
 
+pub use self::selection::Selection;
 use self::{
     acknowledger::{Acknowledger, list_combiners, uses_combiners},
     cuts::Cuts,
@@ -42,12 +41,13 @@ use self::{
     intake::Intake,
     offers::Offers,
     publisher::{INFORMED_VIEW_COUNT, Publisher},
-    selection::{BlockLimits, Candidate, Feed, select_transactions},
+    selection::{BlockLimits, Candidate, Feed, PendingIds, select_transactions},
     source::{InlineLimits, Source},
     store::{Lane, Store},
+    sync_rate::SyncRate,
 };
 use super::{
-    pool::{PendingIds, Pool, Selection},
+    pool::Pool,
     proposals::Proposals,
     sources::{is_source, iter_sources, list_relay_peers},
 };
@@ -63,11 +63,14 @@ const INITIAL_INLINE_BYTES: usize = 100 << 10;
 /// That size stays within these bounds. It has the least while a lane is limited, since the block queues behind batches.
 const MIN_INLINE_BYTES: usize = 8 << 10;
 const MAX_INLINE_BYTES: usize = 512 << 10;
+/// The stripes of a block with system data arrive within this time.
+const SYSTEM_SPREAD_US: u64 = 120_000;
 
 pub struct Lanes {
     pub intake: Intake,
     /// Whether a message since the last pass needs another.
     pub needs_pass: bool,
+    pub sync_rate: SyncRate,
     source: Source,
     store: Store,
     acknowledger: Acknowledger,
@@ -89,6 +92,7 @@ impl Lanes {
         Self {
             intake: Intake::new(Offers::new(context.create_rng(1))),
             needs_pass: false,
+            sync_rate: SyncRate::default(),
             source: Source::new(Publisher::new(signer), Offers::new(context.create_rng(2))),
             store: Store::default(),
             acknowledger: Acknowledger::default(),
@@ -97,6 +101,11 @@ impl Lanes {
             prompt_body_bytes: INITIAL_INLINE_BYTES,
             verifier,
         }
+    }
+
+    /// Takes over the measurements of the `previous` epoch.
+    pub fn continue_from(&mut self, previous: Self) {
+        self.sync_rate = previous.sync_rate;
     }
 
     /// Restores the batches that have arrived, and builds the blocks whose cuts awaited them.
@@ -112,11 +121,6 @@ impl Lanes {
         for id in self.store.poll_batches(&named_ids, chain.get_windows().is_lagging(), context, outbox) {
             let batch = self.store.get_batch(id).expect("a completed batch is held");
             proposals.record_spread(&batch.assembly, context);
-            if self.intake.get_source() == Some(id.source) {
-                self.intake
-                    .allowance
-                    .record_lane_bytes(batch.signed.header.layout.body_bytes as usize, context);
-            }
         }
         self.cuts.is_behind = false;
         for assembly in proposals.iter_assemblies_mut() {
@@ -130,6 +134,13 @@ impl Lanes {
     fn get_max_inline_bytes(&self, context: &Context) -> usize {
         let body_bytes = if self.store.has_limited_lane(context) { 0 } else { self.prompt_body_bytes };
         body_bytes.clamp(MIN_INLINE_BYTES, MAX_INLINE_BYTES).min(context.config.parameters.max_block_bytes)
+    }
+
+    /// The most system data in one block. It travels with the proposal, so it shares the links with a limited lane.
+    pub fn get_max_system_bytes(&self, proposals: &Proposals, context: &Context) -> usize {
+        let spread_us = SYSTEM_SPREAD_US >> u32::from(self.store.has_limited_lane(context));
+        let body_bytes = proposals.get_spreads().find_body_bytes(spread_us, INITIAL_INLINE_BYTES);
+        body_bytes.min(context.config.parameters.max_block_bytes)
     }
 
     /// What the lane of this validator's source holds and no final block has.
@@ -200,13 +211,8 @@ impl Lanes {
     }
 
     /// A validator whose syncs are too slow replaces no other in a quorum, unless smaller blocks would shorten them.
-    pub fn acknowledge_batches(
-        &mut self,
-
-        disk_bytes_per_ms: Option<u64>,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) {
+    pub fn acknowledge_batches(&mut self, context: &Context, outbox: &mut Outbox) {
+        let disk_bytes_per_ms = self.sync_rate.get_bytes_per_ms();
         if (!context.timeouts.is_disk_too_slow() || disk_bytes_per_ms.is_some()) && !self.cuts.is_behind {
             self.acknowledger.acknowledge_complete_batches(
                 disk_bytes_per_ms,
@@ -215,6 +221,11 @@ impl Lanes {
                 outbox,
             );
         }
+    }
+
+    /// Chooses the source for the transactions of `pool`.
+    pub fn update_source(&mut self, pool: &Pool, context: &Context, outbox: &mut Outbox) {
+        self.intake.update_source(pool, &self.store, context, outbox);
     }
 
     /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.
@@ -227,7 +238,7 @@ impl Lanes {
         outbox: &mut Outbox,
     ) {
         self.acknowledger.send_due(context, outbox);
-        self.intake.poll(pool, &self.store, chain, context, outbox);
+        self.intake.poll(pool, chain, context, outbox);
         let limits = InlineLimits {
             max_bytes: self.get_max_inline_bytes(context),
             max_work: limit_work(max_work, context),

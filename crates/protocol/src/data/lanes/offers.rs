@@ -8,13 +8,13 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{ValidatorIndex, View};
 
-use super::{closing::find_closing, stream::StreamSender};
+use super::{
+    closing::find_closing,
+    stream::{MAX_INTERVAL_US, MIN_INTERVAL_US, StreamSender},
+};
 use crate::{
     chain::Chain,
-    data::{
-        batching::{MAX_INTERVAL_US, MIN_INTERVAL_US},
-        sources::{is_source, iter_sources},
-    },
+    data::sources::{is_source, iter_sources},
     message::{LaneEntry, LaneMessage, Message},
     overlay::{context::Context, failures::Failure, outbox::Outbox},
 };

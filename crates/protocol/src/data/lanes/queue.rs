@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiercert_types::ValidatorIndex;
 
-use super::{
-    fair_queue::FairQueue,
-    stream::{StreamReceiver, get_memory_bytes},
-};
+use super::stream::{StreamReceiver, get_memory_bytes, sum_cost_us};
 use crate::{
+    budget::get_transaction_cost_us,
+    data::fair_queue::FairQueue,
     message::{LaneEntry, LaneMessage, Message, Segment},
     overlay::{context::Context, outbox::Outbox},
 };
@@ -32,6 +31,8 @@ pub struct Queue {
     entries: FairQueue<ValidatorIndex, (u64, LaneEntry)>,
     streams: BTreeMap<ValidatorIndex, Stream>,
     due_receipts: BTreeSet<ValidatorIndex>,
+    /// By sender, the price of its entries that were dropped since its last segment.
+    waste_us: BTreeMap<ValidatorIndex, u64>,
     /// The monotonic time of the latest message.
     pub received_at_us: u64,
 }
@@ -71,31 +72,42 @@ impl Queue {
         }
     }
 
-    /// Returns the encoded size of the new entries.
-    pub fn insert_segment(&mut self, sender: ValidatorIndex, segment: Segment, context: &Context) -> usize {
+    /// Returns the encoded size of the new entries, and the price of the entries of `sender` that have been dropped.
+    pub fn insert_segment(
+        &mut self,
+        sender: ValidatorIndex,
+        segment: Segment,
+        context: &Context,
+    ) -> (usize, u64) {
         // Half of the memory is reserved in equal parts, so that no sender displaces another.
         let half_bytes = BLOCK_COUNT * context.config.parameters.max_block_bytes / 2;
         let reserved_bytes = half_bytes / context.config.validator_count;
         let own_room_bytes = reserved_bytes.saturating_sub(self.entries.get_flow_bytes(sender));
         let room_bytes = half_bytes.saturating_sub(self.entries.get_total_bytes()).max(own_room_bytes);
-        let stream_id = segment.stream_id;
-        let Some(stream) = self.find_stream(sender, stream_id, context) else { return 0 };
+        let (stream_id, mut waste_us) = (segment.stream_id, self.waste_us.remove(&sender).unwrap_or(0));
+        let Some(stream) = self.find_stream(sender, stream_id, context) else {
+            return (0, waste_us + sum_cost_us(&segment.entries));
+        };
         let room_bytes = if stream.receiver.is_next(&segment) { room_bytes } else { reserved_bytes };
-        let entries = stream.receiver.insert_segment(segment, room_bytes);
+        let entries = stream.receiver.insert_segment(segment, room_bytes, &mut waste_us);
         let byte_count = entries.iter().map(|entry| entry.transaction.get_encoded_size()).sum();
         for entry in entries {
             self.entries.push(sender, get_memory_bytes(&entry), (stream_id, entry));
         }
-        byte_count
+        (byte_count, waste_us)
     }
 
-    pub fn take_entry(&mut self) -> Option<LaneEntry> {
-        let (sender, (stream_id, entry)) = self.entries.pop_with_flow()?;
+    pub fn record_dropped(&mut self, sender: ValidatorIndex, entry: &LaneEntry) {
+        *self.waste_us.entry(sender).or_default() += get_transaction_cost_us(&entry.transaction);
+    }
+
+    pub fn take_entry(&mut self) -> Option<(ValidatorIndex, LaneEntry)> {
+        let (sender, (stream_id, entry)) = self.entries.pop()?;
         if let Some(stream) = self.streams.get_mut(&sender).filter(|stream| stream.stream_id == stream_id) {
             stream.taken_count += 1;
             self.due_receipts.extend(stream.is_subscribed.then_some(sender));
         }
-        Some(entry)
+        Some((sender, entry))
     }
 
     pub fn send_receipts(&mut self, is_limited: bool, outbox: &mut Outbox) {

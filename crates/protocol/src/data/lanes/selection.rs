@@ -4,21 +4,54 @@
 //! equal parts of the block, but an entry validator's own offer has the weight of one validator.
 
 use std::{
+    cell::OnceCell,
     cmp::Reverse,
     collections::{BinaryHeap, HashSet},
 };
 
-use tiercert_types::{Hash, IdHasher};
+use tiercert_types::{Hash, IdHasher, Transaction};
 
 use super::store::Batch;
 use crate::{
-    data::pool::Selection,
+    chain::Chain,
     execution::Work,
     message::{Cut, CutPart, LaneEntry},
 };
 
 /// Each limit of a block has this many units.
 const UNIT_COUNT: u128 = 1 << 40;
+
+/// The transactions of a block and of its ancestors that are not final. They are collected on first use.
+pub struct PendingIds<'a> {
+    chain: &'a Chain,
+    block_hash: Hash,
+    ids: OnceCell<HashSet<&'a Hash, IdHasher>>,
+}
+
+impl<'a> PendingIds<'a> {
+    pub fn new(chain: &'a Chain, block_hash: Hash) -> Self {
+        Self { chain, block_hash, ids: OnceCell::new() }
+    }
+
+    pub fn contains(&self, id: &Hash) -> bool {
+        let blocks = || self.chain.get_tree().iter_branch(self.block_hash);
+        let collect_ids = || {
+            let count = blocks().map(|block| block.transaction_ids.len()).sum();
+            let mut ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
+            blocks().for_each(|block| ids.extend(&block.transaction_ids));
+            ids
+        };
+        self.ids.get_or_init(collect_ids).contains(id)
+    }
+}
+
+/// The transactions of a block, each with its id.
+#[derive(Default)]
+pub struct Selection<'a> {
+    pub entries: Vec<(Hash, &'a Transaction)>,
+    /// The positions of the first ones in the batches.
+    pub parts: Vec<CutPart>,
+}
 
 pub struct Candidate<'a> {
     pub id: Hash,

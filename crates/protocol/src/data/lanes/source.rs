@@ -11,12 +11,11 @@ use super::{
     offers::Offers,
     publisher::{Publisher, scale_to_batch},
     queue::Queue,
-    recent_bytes::RecentBytes,
     store::{Lane, Store},
 };
 use crate::{
     chain::Chain,
-    data::sources::is_source,
+    data::{recent_bytes::RecentBytes, sources::is_source},
     execution::Work,
     message::LaneEntry,
     overlay::{context::Context, outbox::Outbox},
@@ -140,12 +139,14 @@ impl Source {
             slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(context.now.wall_us / 1000);
         while self.ordered_bytes < max_bytes
             && self.ordered.len() < max_count
-            && let Some(entry) = self.queue.take_entry()
+            && let Some((sender, entry)) = self.queue.take_entry()
         {
             if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&entry.transaction.expires_at_ms)
                 && entry.transaction.get_encoded_size() <= context.config.parameters.max_block_bytes
             {
                 self.append_entry(entry, false);
+            } else {
+                self.queue.record_dropped(sender, &entry);
             }
         }
     }

@@ -8,12 +8,11 @@ use std::{
 use tiercert_types::{Block, Hash, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
 
 use super::{
-    payload::decode_payload, recent_bytes::RecentBytes, recent_delay::RecentDelay,
-    stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US,
+    payload::decode_payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US,
 };
 use crate::{
     chain::Chain,
-    data::{assembly::Assembly, pulls::SpreadHistory, sources::CANDIDATE_COUNT},
+    data::{assembly::Assembly, pulls::SpreadHistory, recent_bytes::RecentBytes, sources::CANDIDATE_COUNT},
     execution::Work,
     message::{BatchHeader, BatchId, BatchStripes, CutPart, LaneEntry, Sequence, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},

@@ -6,15 +6,24 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    data::batching::MAX_MESSAGE_BYTES,
+    budget::get_transaction_cost_us,
     message::{LaneEntry, Segment},
 };
 
+/// The time between two messages of a stream is half of what remains until the last useful one, within these bounds.
+pub const MIN_INTERVAL_US: u64 = 4_000;
+pub const MAX_INTERVAL_US: u64 = 100_000;
+const MAX_MESSAGE_BYTES: usize = 32 << 10;
 /// The memory of a held entry beyond its encoding.
 pub const ENTRY_OVERHEAD_BYTES: usize = 80;
 
 pub fn get_memory_bytes(entry: &LaneEntry) -> usize {
     entry.transaction.get_encoded_size() + ENTRY_OVERHEAD_BYTES
+}
+
+/// The price of receiving `entries`.
+pub fn sum_cost_us(entries: &[LaneEntry]) -> u64 {
+    entries.iter().map(|entry| get_transaction_cost_us(&entry.transaction)).sum()
 }
 
 #[derive(Default)]
@@ -62,17 +71,26 @@ impl StreamReceiver {
     }
 
     /// Returns the entries that `segment` adds to the stream. Those after the first `room_bytes` of memory are
-    /// dropped, which ends the stream.
-    pub fn insert_segment(&mut self, segment: Segment, room_bytes: usize) -> Vec<LaneEntry> {
+    /// dropped, which ends the stream. The price of what is dropped is added to `waste_us`.
+    pub fn insert_segment(
+        &mut self,
+        segment: Segment,
+        room_bytes: usize,
+        waste_us: &mut u64,
+    ) -> Vec<LaneEntry> {
         let Segment { offset, mut entries, .. } = segment;
         if offset < self.next_offset || self.early_segments.contains_key(&offset) {
+            *waste_us += sum_cost_us(&entries);
             return Vec::new();
         }
         let other_bytes = if offset == self.next_offset { 0 } else { self.early_bytes };
         let mut used_bytes = 0;
         entries.retain(|entry| {
             let has_room = other_bytes + used_bytes < room_bytes;
-            used_bytes += if has_room { get_memory_bytes(entry) } else { 0 };
+            match has_room {
+                true => used_bytes += get_memory_bytes(entry),
+                false => *waste_us += get_transaction_cost_us(&entry.transaction),
+            }
             has_room
         });
         if !entries.is_empty() {
@@ -104,7 +122,7 @@ mod tests {
     }
 
     fn receive_numbers(receiver: &mut StreamReceiver, segment: &Segment, room_bytes: usize) -> Vec<u64> {
-        receiver.insert_segment(segment.clone(), room_bytes).iter().map(|entry| entry.gas).collect()
+        receiver.insert_segment(segment.clone(), room_bytes, &mut 0).iter().map(|entry| entry.gas).collect()
     }
 
     #[test]

@@ -15,7 +15,11 @@ impl RecentBytes {
     /// Counts `byte_count` for the next `horizon_us`.
     pub fn add_bytes(&mut self, byte_count: usize, horizon_us: u64, context: &Context) {
         self.total_bytes = self.sum_bytes(context) + byte_count;
-        self.additions.extend((byte_count > 0).then_some((context.get_deadline_us(horizon_us), byte_count)));
+        let until_us = context.get_deadline_us(horizon_us);
+        match self.additions.back_mut() {
+            Some(last) if last.0 == until_us => last.1 += byte_count,
+            _ => self.additions.extend((byte_count > 0).then_some((until_us, byte_count))),
+        }
     }
 
     pub fn sum_bytes(&mut self, context: &Context) -> usize {
