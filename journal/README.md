@@ -378,6 +378,7 @@ Bugs:
 - [headline-network](headline-network.md): the network of the published result
 - [baseline](baseline.md)
 - [slow-paths](slow-paths.md): the time of preparation, `genesis`, reports and the TypeScript replay
+- [publication](publication.md): the runs behind the published report, its marks, and the manual
 
 Bugs:
 

@@ -158,7 +158,7 @@ pub fn render_finality(group: &Group, criteria: Criteria) -> Markup {
             p.note {
                 "Percentiles are taken over the rounds of all repeats, with timeouts ranked last. A vertical "
                 "bar spans the p99 of the single repeats, and a cross is a p99 that falls on a timeout. The "
-                "network floor is for the worst-placed proposer, so a p50 can lie below it. The axes of time do not "
+                "network floor is for the worst-placed proposer, so a p50 can lie below it. The axes of time need not "
                 "start at 0, and show the target of " (format_latency(criteria.target_p99_ms)) " only if a p99 is "
                 "near it."
                 @if group.points.iter().any(|point| point.mode.is_baseline()) {

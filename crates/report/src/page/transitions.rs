@@ -127,7 +127,7 @@ fn render_phases(run: &Summary, phases: &[Phase], transition_label: &str) -> Mar
     let series = phases.iter().map(|phase| {
         let (label, color) = match phase.is_transition {
             true => (transition_label, FAILURE_COLOR),
-            false => ("before and after", NORMAL_COLOR),
+            false => ("other rounds", NORMAL_COLOR),
         };
         Series::new(label, color, Stroke::Primary, trace_rounds(run, phase.rounds, get_full_ms))
     });

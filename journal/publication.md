@@ -1,0 +1,39 @@
+# What the published report contains, and how it is made
+
+## The problem
+
+The report of 0.3.0 agreed with its runs, and still misled. It left out every section without runs, so a reader could not tell that the three
+failures were missing. Nine of its 14 runs had a host with over 10% steal time, and none was marked. Its runs came from commands that were typed by hand.
+
+## The plan must fit 90 minutes on 24 machines
+
+Three runs of five minutes, at two sizes and in two modes, take 64 minutes. Each further point needs 150 s for the 300 rounds of a p99.
+
+| Option | Result |
+|---|---|
+| All runs in sequence | Over 105 minutes |
+| Runs of 60 s at the other sizes | They have too few rounds, so no line reaches them |
+| The nine runs with up to 100 validators at once | Chosen: 86 minutes by estimate. They have 480 validators in all, and the page says that they shared the machines |
+
+So the curve has no point at 250 or 750. The repeats are the last parts, so a publication that is cut short still has every section.
+
+- The backlog is a `serial` run of `zaredo.toml`. It thereby extends the serial curve, and its cure is a run that the curve needs anyway.
+- Bad shares run at 0 and 2%. At 10%, `naive_retry` with 96 validators on a saturated machine had full certificates 18.7 s late. That mode is judged
+  for halts, so a baseline could have decided the verdict.
+- The run with 250 ms blocks has 240 rounds. With 300 it would count as evidence, and replace the curve as setup 1 if hosts of the long runs were saturated.
+
+## Marks, and what counts
+
+Steal time above 10% marks a run, and does not disqualify it: the 0.3.0 runs with 7, 14 and 6% had a p99 of 384, 385 and 375 ms. Saturation still disqualifies a
+result in both directions. A saturated host can only lengthen a round, so a met target would be valid evidence, but that rule was left as it was
+rather than relaxed just before a publication.
+
+## Charts
+
+One chart of all modes put four lines within 15 pixels, because the target of 1,000 ms set the axis. A logarithmic axis for `serial` makes that worse.
+Each mode now has its own chart, whose axis starts below the least value and has the target only if a p99 is near it.
+
+## The manual
+
+It had 41,400 words. Most tuning values were already documented at their constants, so the pages had been second copies that went out of date.
+They now explain each mechanism once, and keep the values that a user sets or relies on. The check's exemptions moved to `crates/bench/src/check/mod.rs`.
