@@ -52,7 +52,7 @@ enum Command {
 enum OtherModel {
     /// Search any number of views, disk faults and restarts for two conflicting quorums in a view.
     Window(WindowModel),
-    /// Visit every state of a regular or forced handover between two sets of four validators, within the given bounds.
+    /// Visit every state of a regular or forced handover between two sets of validators, within the given bounds.
     Handover(HandoverModel),
     /// Compare every decision of the real voter with that of the models.
     Conformance(ConformanceModel),

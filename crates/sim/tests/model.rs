@@ -48,6 +48,8 @@ const VOTER: ConformanceModel = ConformanceModel { views: 3, handover: false, we
 const HANDOVER_VOTER: ConformanceModel = ConformanceModel { handover: true, ..VOTER };
 
 const CLOSING: HandoverModel = HandoverModel {
+    validators: 4,
+    new_validators: 4,
     stayers: 3,
     byzantine: true,
     views: 2,
@@ -56,13 +58,14 @@ const CLOSING: HandoverModel = HandoverModel {
     restarts: 0,
     disk_faults: 0,
     forced: false,
+    deadlock: true,
     weakening: None,
 };
 const LOSS_AT_ENTRY: HandoverModel = HandoverModel { views: 1, disk_faults: 1, ..CLOSING };
 const ROLLBACKS_AT_ENTRY: HandoverModel =
     HandoverModel { stayers: 4, byzantine: false, disk_faults: 2, ..LOSS_AT_ENTRY };
 const FLOOR_AFTER_END: HandoverModel =
-    HandoverModel { stayers: 1, views: 4, block_view: Some(1), ..LOSS_AT_ENTRY };
+    HandoverModel { deadlock: false, stayers: 1, views: 4, block_view: Some(1), ..LOSS_AT_ENTRY };
 const FLOOR_BEFORE_END: HandoverModel = HandoverModel { block_view: Some(4), ..FLOOR_AFTER_END };
 const FORCED: HandoverModel = HandoverModel { new_views: 0, forced: true, ..CLOSING };
 const FORCED_WITH_LOSS: HandoverModel = HandoverModel { forced: true, ..LOSS_AT_ENTRY };
@@ -104,6 +107,9 @@ test_searches! {
     real_voter_makes_the_decisions_of_the_model_at_a_handover: HANDOVER_VOTER;
     handover_holds_with_a_byzantine_validator_in_each_set:
         CLOSING, HandoverModel { stayers: 0, ..CLOSING }, HandoverModel { restarts: 1, ..CLOSING };
+    handover_holds_between_sets_of_other_sizes:
+        HandoverModel { new_validators: 7, ..CLOSING }, HandoverModel { validators: 7, views: 1, ..CLOSING },
+        HandoverModel { validators: 5, new_validators: 6, views: 1, ..CLOSING };
     entry_holds_with_disk_faults: LOSS_AT_ENTRY, ROLLBACKS_AT_ENTRY;
     floor_of_the_old_epoch_confirms_no_log_that_lacks_votes_of_the_new_one: FLOOR_AFTER_END, FLOOR_BEFORE_END;
     forced_handover_holds_with_f_plus_1_current_reporters: FORCED, FORCED_WITH_LOSS, FORCED_WITH_ROLLBACKS;
@@ -151,6 +157,7 @@ test_weakenings! {
     real_floor_is_not_permanent: PermanentFloor, VOTER, CONFORMANCE;
 
     commit_votes_for_closing_blocks_break_p1: CommitClosingBlocks, CLOSING, AGREEMENT;
+    last_block_without_closing_blocks_deadlocks: NoClosingBlocks, CLOSING, DEADLOCK_FREEDOM;
     entry_on_a_prepare_proof_breaks_p1: EnterOnPrepareProof, CLOSING, AGREEMENT;
     floor_after_the_last_block_breaks_p1: FloorAfterLastBlock, FLOOR_AFTER_END, AGREEMENT;
     entry_that_clears_a_loss_breaks_p1: EntryClearsLoss, LOSS_AT_ENTRY, AGREEMENT;

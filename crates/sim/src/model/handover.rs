@@ -1,8 +1,8 @@
-//! The handover model: P1 across two epochs of four validators each (t = 3, f = 1), for a few views and faults.
+//! The handover model: P1 and progress across two epochs of 4 to 7 validators each, for a few views and faults.
 //!
 //! It adds last and closing blocks, the entry with and without a survey, and the forced handover to the chain model. A
 //! Byzantine validator has no state: it signs every statement of its epoch, answers view 0 and reports any prepared block.
-//! A validator can enter as soon as a last block is final. Progress is not checked, only that finality is reachable.
+//! A validator can enter as soon as a last block is final.
 //!
 //! Any number of logs may be lost. An undetected rollback needs the fault bound of each set of its validator, and
 //! a reporter that has one does not count as current.
@@ -11,21 +11,26 @@ use stateright::{Model, Property};
 
 use super::{
     replica::{Disk, Entry, Log, Path, Phase, Replica, Rules, Weakening},
-    search::AGREEMENT,
+    search::{AGREEMENT, DEADLOCK_FREEDOM},
     votes::{Chain, Vote, VoteSet},
 };
 
 const OLD: usize = 0;
 const NEW: usize = 1;
-const VALIDATOR_COUNT: usize = 4;
 
 /// The bounds of one exhaustive search of the handover model.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct HandoverModel {
+    /// The size of the old set.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(4..=7))]
+    pub validators: u8,
+    /// The size of the new set.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(4..=7))]
+    pub new_validators: u8,
     /// The number of correct validators that are in both sets.
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(0..=4))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(0..=7))]
     pub stayers: u8,
-    /// Make one validator of each set Byzantine.
+    /// Make f validators of each set Byzantine.
     #[arg(long)]
     pub byzantine: bool,
     /// The number of views of the old epoch.
@@ -46,6 +51,10 @@ pub struct HandoverModel {
     /// Let the operators force a handover at any time.
     #[arg(long)]
     pub forced: bool,
+    /// Also check that the correct validators alone can make a block of the new epoch final, from every state within the
+    /// fault bound and without a report.
+    #[arg(long)]
+    pub deadlock: bool,
     /// Relax one rule, to see the counterexample.
     #[arg(long, value_enum)]
     pub weakening: Option<Weakening>,
@@ -142,24 +151,36 @@ impl State {
 }
 
 impl HandoverModel {
-    fn get_rules(&self) -> Rules {
-        Rules { validator_count: VALIDATOR_COUNT, weakening: self.weakening }
+    /// Only the quorums depend on `epoch`.
+    fn get_rules(&self, epoch: usize) -> Rules {
+        Rules {
+            validator_count: [self.validators, self.new_validators][epoch].into(),
+            weakening: self.weakening,
+        }
+    }
+
+    fn count_byzantine(&self, epoch: usize) -> usize {
+        if self.byzantine { self.get_rules(epoch).get_fault_bound() } else { 0 }
     }
 
     fn is_weakened(&self, weakening: Weakening) -> bool {
-        self.get_rules().is_weakened(weakening)
+        self.weakening == Some(weakening)
     }
 
-    fn is_quorum(&self, correct_count: usize) -> bool {
-        correct_count + usize::from(self.byzantine) >= self.get_rules().get_quorum_size()
+    fn is_quorum(&self, epoch: usize, correct_count: usize) -> bool {
+        correct_count + self.count_byzantine(epoch) >= self.get_rules(epoch).get_quorum_size()
+    }
+
+    fn is_within_fault_bound(&self, state: &State, epoch: usize) -> bool {
+        state.count_validators(|peer| peer.is_member[epoch] && peer.fault.is_some())
+            + self.count_byzantine(epoch)
+            <= self.get_rules(epoch).get_fault_bound()
     }
 
     fn satisfies_assumptions(&self, state: &State) -> bool {
         [OLD, NEW].into_iter().all(|epoch| {
-            let faults =
-                state.validators.iter().filter(|peer| peer.is_member[epoch]).filter_map(|peer| peer.fault);
-            faults.clone().count() + usize::from(self.byzantine) <= 1
-                || faults.into_iter().all(|disk| disk != Disk::Old)
+            self.is_within_fault_bound(state, epoch)
+                || state.count_validators(|peer| peer.is_member[epoch] && peer.fault == Some(Disk::Old)) == 0
         })
     }
 
@@ -172,7 +193,9 @@ impl HandoverModel {
                 .filter(|_| epoch == NEW || self.block_view.is_none_or(|only| only == view))
             {
                 let rival = block.get_parent().extend(view, [Chain::LAST_VARIANT, 2][epoch]);
-                votes.push(Vote::Prepare(block));
+                if block.find_last_block().is_none() || !self.is_weakened(Weakening::NoClosingBlocks) {
+                    votes.push(Vote::Prepare(block));
+                }
                 votes.extend(block.find_last_block().is_none().then_some(Vote::Prepare(rival)));
             }
             votes.push(Vote::Skip(view));
@@ -183,8 +206,8 @@ impl HandoverModel {
     }
 
     fn list_recovery_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
-        let (rules, Validator { epoch, replica, confirmation_view, .. }) =
-            (self.get_rules(), &state.validators[index]);
+        let Validator { epoch, replica, confirmation_view, .. } = &state.validators[index];
+        let rules = self.get_rules(*epoch);
         let get_lowest_answer = |path| {
             let answers = state.validators.iter().enumerate().filter_map(|(peer_index, peer)| {
                 let is_replayed =
@@ -192,7 +215,7 @@ impl HandoverModel {
                 (peer_index != index && (peer.runs_instance(*epoch) || is_replayed))
                     .then(|| peer.replica.get_answer(path))
             });
-            let view = rules.get_lowest_answer(path, self.byzantine.into(), answers)?;
+            let view = rules.get_lowest_answer(path, self.count_byzantine(*epoch), answers)?;
             replica.permits_path(path).then_some(view.max(replica.log.proof_view))
         };
         actions.extend(get_lowest_answer(Path::Floor).map(|view| Action::SetFloor(index, view)));
@@ -209,14 +232,14 @@ impl HandoverModel {
 
     /// Lists the last blocks of all statements that meet the assumption of f+1 correct reporters with current logs.
     fn list_forced_blocks(&self, state: &State) -> Vec<Chain> {
-        let min_current_count =
-            self.get_rules().get_fault_bound() + usize::from(!self.is_weakened(Weakening::FewerCurrentLogs));
+        let min_current_count = self.get_rules(OLD).get_fault_bound()
+            + usize::from(!self.is_weakened(Weakening::FewerCurrentLogs));
         let blocks = state.certificates[OLD].iter_parents().filter(|block| {
             let reports = state.validators.iter().filter_map(|peer| peer.report);
             let reports = reports.filter(|report| {
                 report.view <= block.get_view() || self.is_weakened(Weakening::ForceLowerBlock)
             });
-            self.is_quorum(reports.clone().count())
+            self.is_quorum(OLD, reports.clone().count())
                 && reports.filter(|report| report.is_current).count() >= min_current_count
         });
         // No proposal of the old epoch has the second payload.
@@ -255,7 +278,7 @@ impl HandoverModel {
     fn send_vote(&self, state: &mut State, index: usize, vote: Vote) {
         let epoch = state.validators[index].epoch;
         state.validators[index].sent[epoch].insert(vote);
-        if self.is_quorum(state.count_validators(|peer| peer.sent[epoch].contains(vote))) {
+        if self.is_quorum(epoch, state.count_validators(|peer| peer.sent[epoch].contains(vote))) {
             state.certificates[epoch].insert(vote);
             state.validators.iter_mut().for_each(|peer| peer.sent[epoch].0.retain(|sent| *sent != vote));
         }
@@ -289,11 +312,11 @@ impl HandoverModel {
         }
         (validator.is_first_process, validator.confirmation_view) =
             (is_early && validator.epoch == OLD && validator.is_member[NEW], None);
-        self.get_rules().restart(&mut validator.replica, disk);
+        self.get_rules(validator.epoch).restart(&mut validator.replica, disk);
     }
 
     fn apply_action(&self, state: &mut State, action: Action) {
-        let rules = self.get_rules();
+        let rules = self.get_rules(OLD);
         match action {
             Action::Cast(index, vote) => {
                 let validator = &mut state.validators[index];
@@ -364,15 +387,72 @@ impl HandoverModel {
         for (index, epoch) in (0..state.validators.len()).flat_map(|index| [(index, OLD), (index, NEW)]) {
             let mut sent = state.validators[index].sent[epoch].clone();
             sent.0.retain(|&mut vote| {
-                self.is_quorum(state.count_validators(|peer| {
-                    let can_vote = peer.epoch < epoch
-                        || (peer.epoch == epoch
-                            && peer.replica.log.permits_vote(vote.get_kind(), vote.get_view()));
-                    peer.is_member[epoch] && (can_vote || peer.sent[epoch].contains(vote))
-                }))
+                self.is_quorum(
+                    epoch,
+                    state.count_validators(|peer| {
+                        let can_vote = peer.epoch < epoch
+                            || (peer.epoch == epoch
+                                && peer.replica.log.permits_vote(vote.get_kind(), vote.get_view()));
+                        peer.is_member[epoch] && (can_vote || peer.sent[epoch].contains(vote))
+                    }),
+                )
             });
             state.validators[index].sent[epoch] = sent;
         }
+    }
+
+    /// Lets each validator of `epoch` resume, skip the present view, and then prepare and commit a block in the next.
+    /// Returns whether that block gets its commit or close quorum. In the old epoch it is a last or a closing block.
+    fn finalize_block(&self, state: &mut State, epoch: usize) -> bool {
+        let mut indices = Vec::from_iter(0..state.validators.len());
+        indices.retain(|&index| state.validators[index].runs_instance(epoch));
+        for &index in &indices {
+            let mut actions = Vec::new();
+            self.list_recovery_actions(state, index, &mut actions);
+            actions.retain(|action| matches!(action, Action::Resume(..)));
+            actions.into_iter().for_each(|action| self.apply_action(state, action));
+        }
+        let cast_votes = |state: &mut State, vote: Vote| {
+            for &index in &indices {
+                if state.validators[index].replica.permits_vote(vote.get_kind(), vote.get_view()) {
+                    self.apply_action(state, Action::Cast(index, vote));
+                }
+            }
+            state.certificates[epoch].contains(vote)
+        };
+        let view = state.certificates[epoch].get_highest_view() + 1;
+        cast_votes(state, Vote::Skip(view));
+        let block = self.list_votes(state, epoch).into_iter().find_map(|vote| match vote {
+            Vote::Prepare(block) if block.get_view() > view => {
+                (epoch == NEW || block.find_last_block().is_some()).then_some(block)
+            }
+            _ => None,
+        });
+        block.is_some_and(|block| {
+            cast_votes(state, Vote::Prepare(block)) && cast_votes(state, Vote::Commit(block))
+        })
+    }
+
+    fn has_progress(&self, state: &State) -> bool {
+        if [OLD, NEW].into_iter().any(|epoch| !self.is_within_fault_bound(state, epoch))
+            || state.count_validators(|peer| peer.report.is_some()) > 0
+        {
+            return true;
+        }
+        // The Byzantine validators are silent from here on.
+        let (views, new_views) = (self.views + 2, self.new_views + 2);
+        let (model, mut state) =
+            (Self { byzantine: false, views, new_views, block_view: None, ..*self }, state.clone());
+        if state.find_last_block().is_none() && !model.finalize_block(&mut state, OLD) {
+            return false;
+        }
+        let mut actions = Vec::new();
+        for index in (0..state.validators.len()).filter(|&index| state.validators[index].epoch == OLD) {
+            model.list_handover_actions(&state, index, &mut actions);
+        }
+        actions.retain(|action| matches!(action, Action::Enter(..)));
+        actions.into_iter().for_each(|action| model.apply_action(&mut state, action));
+        model.finalize_block(&mut state, NEW)
     }
 
     /// Whether the final blocks of each epoch lie on one chain, and no block of the old epoch follows a last block.
@@ -399,12 +479,13 @@ impl Model for HandoverModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let correct_count = VALIDATOR_COUNT - usize::from(self.byzantine);
-        let stayer_count = correct_count.min(self.stayers.into());
+        let [old_count, new_count] =
+            [OLD, NEW].map(|epoch| self.get_rules(epoch).validator_count - self.count_byzantine(epoch));
+        let stayer_count = old_count.min(new_count).min(self.stayers.into());
         let roles = [
             ([true, true], stayer_count),
-            ([true, false], correct_count - stayer_count),
-            ([false, true], correct_count - stayer_count),
+            ([true, false], old_count - stayer_count),
+            ([false, true], new_count - stayer_count),
         ];
         let build_validator = |is_member: [bool; 2]| Validator {
             is_member,
@@ -427,7 +508,8 @@ impl Model for HandoverModel {
         let is_approved = |&block: &Chain| {
             let can_approve =
                 |peer: &Validator| peer.is_member[OLD] && peer.approval.is_none_or(|other| other == block);
-            self.is_weakened(Weakening::ApproveTwice) || self.is_quorum(state.count_validators(can_approve))
+            self.is_weakened(Weakening::ApproveTwice)
+                || self.is_quorum(OLD, state.count_validators(can_approve))
         };
         actions.extend(self.list_forced_blocks(state).into_iter().filter(is_approved).map(Action::Force));
         let votes = [OLD, NEW].map(|epoch| self.list_votes(state, epoch));
@@ -477,6 +559,9 @@ impl Model for HandoverModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(AGREEMENT, Self::has_agreement),
+            Property::always(DEADLOCK_FREEDOM, |model: &Self, state: &State| {
+                !model.deadlock || model.has_progress(state)
+            }),
             Property::sometimes("a final block of the new epoch", |model: &Self, state: &State| {
                 model.new_views == 0 || state.iter_committed(NEW).next().is_some()
             }),

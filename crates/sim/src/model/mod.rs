@@ -9,7 +9,7 @@
 //! | `replica` | The decisions of one validator, which the models share |
 //! | `chain` | P1 and deadlock freedom on whole chains, for a few views and faults |
 //! | `window` | No conflicting quorums and deadlock freedom, for any number of views and faults |
-//! | `handover` | P1 across two epochs, with regular and forced handovers |
+//! | `handover` | P1 and progress across two epochs, with regular and forced handovers |
 //! | `conformance` | `tiercert-consensus` makes exactly the decisions of `replica` |
 //! | `schedule` | Progress under the real proposer schedule, with a timely network |
 

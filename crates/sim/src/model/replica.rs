@@ -40,6 +40,8 @@ pub enum Weakening {
     ResumeCopy,
     /// A closing block gets commit votes. This and the following ones concern only the handover.
     CommitClosingBlocks,
+    /// A last block gets no descendant.
+    NoClosingBlocks,
     EnterOnPrepareProof,
     /// A floor is recorded although the next view extends a last or closing block.
     FloorAfterLastBlock,
