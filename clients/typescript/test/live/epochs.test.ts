@@ -1,4 +1,5 @@
-// This test replaces every validator, so `.ci/clients` gives it a devnet of its own, with four joiners.
+// This test replaces every validator, so `.ci/clients` gives it a cluster of its own: the chain that release 0.4.0
+// made, with four joiners.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";

@@ -5,7 +5,7 @@ use std::fs;
 use tiercert_devnet::PortRange;
 use tiercert_types::{ForceSummary, State, VoteLogState};
 
-use crate::support::{TestCluster, assert_retained, wait_for, wait_for_status};
+use crate::support::{TestCluster, assert_retained, wait_for_status};
 
 fn format_command(cluster: &TestCluster, arguments: &str, index: u32) -> String {
     format!(
@@ -38,10 +38,7 @@ fn lose_disks(cluster: &mut TestCluster, indices: &[u32]) {
 /// A validator refuses until the halt has lasted long enough.
 fn write_reports(cluster: &TestCluster, reporters: &[u32]) {
     for &index in reporters {
-        wait_for("the report", || {
-            let mut process = cluster.workspace.spawn(&format_report(cluster, index));
-            wait_for("the exit of the command", || process.poll_exit()).success().then_some(())
-        });
+        cluster.workspace.run_until_success(&format_report(cluster, index));
     }
 }
 

@@ -7,6 +7,7 @@ mod bench_changes;
 mod catch_up;
 mod ceremony;
 mod changes;
+mod cheating;
 mod client_epochs;
 mod development;
 mod devnet;

@@ -80,6 +80,14 @@ impl Workspace {
         self.spawn_command(command)
     }
 
+    #[track_caller]
+    pub fn run_until_success(&self, arguments: &str) {
+        wait_for(arguments, || {
+            let mut process = self.spawn(arguments);
+            wait_for("the exit of the command", || process.poll_exit()).success().then_some(())
+        });
+    }
+
     pub fn spawn_command(&self, mut command: Command) -> Process {
         let create_log =
             || tempfile::Builder::new().suffix(".log").tempfile_in(&self.0).unwrap().keep().unwrap();

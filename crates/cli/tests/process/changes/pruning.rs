@@ -12,7 +12,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tiercert_types::{ApplicationState, Role};
+use tiercert_types::{ApplicationState, Role, State};
 
 use super::chain::Chain;
 use crate::{
@@ -82,6 +82,44 @@ impl Chain {
     pub fn set_application_command(&self, node: usize, command: &str) {
         let table = format!("[application]\nserve_queries = true\ncommand = {command:?}\n");
         self.edit_file(node, "config.toml", |text| text.replace("[application]\n", &table));
+    }
+
+    /// Returns the command of the application.
+    fn start_ledger_in_past(&mut self) -> String {
+        let application_genesis =
+            json!({"chain_id": "ledger", "app_state": {"accounts": [{"key": ACCOUNT_KEY, "balance": 1000}]}});
+        fs::write(self.workspace.get_path("app.json"), application_genesis.to_string()).unwrap();
+        let command = format!(
+            "{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}} --snapshot-interval 20"
+        );
+        self.start_in_past("--block-interval-ms 50 --retain-blocks 5", Some(&command));
+        command
+    }
+
+    fn assert_genesis_balance(&self, node: usize) {
+        let query = format!(
+            "query --path {} --data {ACCOUNT_KEY} --prove {}",
+            tiercert_ledger::ACCOUNT_PATH,
+            self.format_connection(node)
+        );
+        wait_for_status(&self.get_url(node), |status| {
+            status.application.as_ref().unwrap().state == ApplicationState::Ready
+        });
+        assert!(self.workspace.run(&query).contains("e803000000000000"));
+    }
+
+    /// Waits until `nodes` have certified results above the present height of the application on `reference_node`.
+    fn wait_for_new_results(&self, reference_node: usize, nodes: [usize; 2]) {
+        let certified_height =
+            wait_for_status(&self.get_url(reference_node), |_| true).application.unwrap().app_height + 10;
+        for node in nodes {
+            wait_for_status(&self.get_url(node), |status| {
+                status.application.as_ref().is_some_and(|application| {
+                    application.state == ApplicationState::Ready
+                        && application.certified_app_height > certified_height
+                })
+            });
+        }
     }
 
     fn list_archive(&self, node: usize, archive: usize) {
@@ -185,13 +223,7 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
 #[test]
 fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
     let mut chain = Chain::new();
-    let application_genesis =
-        json!({"chain_id": "ledger", "app_state": {"accounts": [{"key": ACCOUNT_KEY, "balance": 1000}]}});
-    fs::write(chain.workspace.get_path("app.json"), application_genesis.to_string()).unwrap();
-    let command = format!(
-        "{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}} --snapshot-interval 20"
-    );
-    chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", Some(&command));
+    let command = chain.start_ledger_in_past();
     let absent_height = wait_for_status(&chain.get_url(3), |status| status.saved_height > 0).full_height;
     chain.kill_nodes(&[3]);
     // A node prunes nothing above its checkpoint of the ceremony, which it stores every 256 blocks.
@@ -234,15 +266,7 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     chain.spawn_nodes(&[4]);
     chain.wait_until_ready(4, Role::Follower);
     // The joiner has never executed the block that created the account.
-    let query = format!(
-        "query --path {} --data {ACCOUNT_KEY} --prove {}",
-        tiercert_ledger::ACCOUNT_PATH,
-        chain.format_connection(4)
-    );
-    wait_for_status(&chain.get_url(4), |status| {
-        status.application.as_ref().unwrap().state == ApplicationState::Ready
-    });
-    assert!(chain.workspace.run(&query).contains("e803000000000000"));
+    chain.assert_genesis_balance(4);
     let results_url = format!("{}/v1/blocks/{}/results", chain.get_url(4), earliest_height + 1);
     wait_for("results that precede the snapshot", || {
         (send_request(&results_url, None).0 == 200).then_some(())
@@ -251,13 +275,42 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
 
     // Blocks and results then need both nodes that have skipped the history.
     chain.kill_nodes(&[1]);
-    let certified_height = wait_for_status(&chain.get_url(2), |_| true).application.unwrap().app_height + 10;
-    for node in [3, 4] {
-        wait_for_status(&chain.get_url(node), |status| {
-            status.application.as_ref().is_some_and(|application| {
-                application.state == ApplicationState::Ready
-                    && application.certified_app_height > certified_height
-            })
-        });
+    chain.wait_for_new_results(2, [3, 4]);
+}
+
+/// The validators with empty disks restore a snapshot while the chain is halted.
+#[test]
+fn forced_handover_resumes_a_pruned_chain_and_its_application() {
+    let (mut chain, lost_nodes) = (Chain::new(), [0, 1]);
+    chain.start_ledger_in_past();
+    chain.change_members(&VALIDATORS, "--refresh-shares");
+    let first_height = wait_for_status(&chain.get_url(0), |_| true).full_height;
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > first_height + 60);
+    VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
+    chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, first_height));
+
+    chain.kill_nodes(&lost_nodes);
+    let status = wait_for_status(&chain.get_url(2), |status| status.state == State::NoQuorum);
+    let saved_path = format!("/v1/finality/{}?level=saved", status.saved_height);
+    let saved_hash = fetch_json(&(chain.get_url(2) + &saved_path))["block_hash"].clone();
+    for node in lost_nodes {
+        chain.run_program(&format!("rm -r node-{node}/data node-{node}/application"));
+        assert!(chain.sync_state(node, 2)["earliest_height"].as_u64() > Some(first_height));
     }
+    chain.spawn_nodes(&lost_nodes);
+    let format_command =
+        |arguments: &str, node| format!("epoch force {arguments} --config node-{node}/config.toml");
+    for node in VALIDATORS {
+        chain.workspace.run_until_success(&format_command(&format!("report --out {node}.json"), node));
+    }
+    chain.workspace.run(&format_command("propose 0.json 1.json 2.json 3.json --out statement.json", 0));
+    (0..3).for_each(|node| drop(chain.workspace.run(&format_command("approve statement.json", node))));
+    chain.wait_for_next_epoch(&VALIDATORS);
+
+    // Blocks and results then need the shares and the applications of both restored nodes.
+    chain.kill_nodes(&[3]);
+    chain.wait_for_new_results(2, lost_nodes);
+    assert_eq!(fetch_json(&(chain.get_url(0) + &saved_path))["block_hash"], saved_hash);
+    chain.assert_genesis_balance(0);
 }
