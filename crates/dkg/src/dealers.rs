@@ -143,11 +143,14 @@ impl Dealers {
         missing_fragments.is_empty().then(|| manifest.clone())
     }
 
-    pub fn count_sending(&self) -> usize {
-        self.iter_ranks(|dealer| {
-            matches!(dealer.state, DealingState::Partial { .. }) && dealer.remaining_tick_count > 0
+    /// Iterates over the number of missing fragments of each dealer that is publishing them, and has not timed out.
+    pub fn iter_missing_counts(&self) -> impl Iterator<Item = usize> {
+        self.asked.iter().filter(|dealer| dealer.remaining_tick_count > 0).filter_map(|dealer| match &dealer
+            .state
+        {
+            DealingState::Partial { missing_fragments, .. } => Some(missing_fragments.count()),
+            _ => None,
         })
-        .count()
     }
 
     pub fn count_complete(&self) -> usize {

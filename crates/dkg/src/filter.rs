@@ -9,7 +9,7 @@ use crate::{
     approval::Approvals,
     change::compute_change_id,
     chunk::{Body, Chunk, ChunkBatch},
-    fragments::is_listed_fragment,
+    fragments::{FRAGMENT_BYTES, is_listed_fragment},
     progress::{Progress, Step},
 };
 
@@ -96,9 +96,10 @@ impl ChunkFilter {
         self.next_height.saturating_sub(1)
     }
 
-    /// Returns how many dealers are publishing fragments, and have not timed out.
-    pub fn count_sending_dealers(&self) -> usize {
-        self.progress.as_ref().map_or(0, |progress| progress.dealers.count_sending())
+    /// Iterates over the missing bytes, in whole fragments, of each dealer that is publishing them and has not timed out.
+    pub fn iter_missing_bytes(&self) -> impl Iterator<Item = usize> {
+        let counts = self.progress.iter().flat_map(|progress| progress.dealers.iter_missing_counts());
+        counts.map(|count| count * FRAGMENT_BYTES)
     }
 
     /// Groups `chunks`, which this filter needs, for sending.

@@ -36,6 +36,7 @@ pub use chunk::{
     Chunk, ChunkBatch, ChunkId, ChunkKind, MAX_CHUNK_BYTES, decode_system_data, encode_system_data,
 };
 pub use filter::ChunkFilter;
+pub use fragments::FRAGMENT_BYTES;
 pub use participant::{Eligibility, Participant, ShareError};
 pub use progress::{FaultKind, Step};
 pub use roster::RosterEntry;

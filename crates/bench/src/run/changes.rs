@@ -9,7 +9,7 @@ use anyhow::Context as _;
 use tiercert_client::{Client, Options, Served};
 use tiercert_config::{NodeConfig, NodeKeys};
 use tiercert_devnet::Layout;
-use tiercert_dkg::{Approval, ApprovedChange, Change};
+use tiercert_dkg::{Approval, ApprovedChange, CeremonyStatus, Change};
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, Finality, Level};
 use tokio::{runtime::Runtime, task::JoinHandle, time::sleep};
@@ -128,7 +128,16 @@ impl Operator {
     /// Waits for a saved block of `epoch`. A host without observers learns of the epochs only here.
     async fn wait_for_epoch(&self, epoch: Epoch) {
         let is_in_epoch = |served: Served<Finality>| served.value.header.get_epoch() >= epoch;
+        let mut logged_step = None;
         while !self.client.get_latest_finality(Level::Saved).await.is_ok_and(is_in_epoch) {
+            if self.context.host == 0
+                && let Ok(status) = self.client.get_endpoints().get_change_status::<CeremonyStatus>().await
+                && let Some(change) = status.value.change
+                && logged_step.replace(change.step) != logged_step
+            {
+                let time_s = convert_to_seconds(self.context.get_time_us());
+                tracing::info!("{time_s:.1} s: the change is at the step {:?}", change.step);
+            }
             sleep(POLL_INTERVAL).await;
         }
         self.context.record_epochs(&self.client);

@@ -56,7 +56,7 @@ pub fn seal_block(
         let mut select_chunks = |limit: usize| {
             system_data.select_chunks(
                 &parent.block,
-                get_system_data_limit(limit.saturating_sub(MARKER_BYTES), context),
+                get_system_data_limit(limit.saturating_sub(MARKER_BYTES), chain, context),
                 chain,
             )
         };

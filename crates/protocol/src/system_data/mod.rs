@@ -9,17 +9,18 @@
 
 mod forwarder;
 mod intake;
+mod pacing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tiercert_dkg::{
-    Chunk, ChunkBatch, ChunkFilter, ChunkId, ChunkKind, MAX_CHUNK_BYTES, decode_system_data,
-    encode_system_data,
+    Chunk, ChunkBatch, ChunkFilter, ChunkId, ChunkKind, decode_system_data, encode_system_data,
 };
 use tiercert_types::{Block, ClientId, Hash, Height, ValidatorIndex, View};
 
-use self::{forwarder::select_forwarder, intake::Intake};
+pub use self::pacing::get_system_data_limit;
+use self::{forwarder::select_forwarder, intake::Intake, pacing::Pace};
 use crate::{
     chain::Chain,
     interface::CeremonyUpdate,
@@ -27,13 +28,10 @@ use crate::{
     overlay::{context::Context, outbox::Outbox},
 };
 
-/// The most system data for each millisecond of the block interval. Every node stores and evaluates it.
-const MAX_BYTES_PER_MS: usize = 2500;
 /// Above it, only this validator's own chunks are added. The ceremony requests a quarter of it at a time.
 const MAX_POOL_BYTES: usize = 64 << 20;
-/// The blocks after which an entry validator uses the next forwarder. A fragment waits behind other dealings.
+/// The blocks after which an entry validator uses the next forwarder.
 const TIMEOUT_BLOCK_COUNT: u64 = 8;
-const FRAGMENT_TIMEOUT_BLOCK_COUNT: u64 = 24;
 const MAX_TIMEOUT_FACTOR: u64 = 4;
 /// A proposer keeps an offered chunk for this many views.
 const OFFER_VIEW_COUNT: u64 = 4;
@@ -76,22 +74,17 @@ pub struct SystemData {
     pending_ids: BTreeMap<Hash, Vec<ChunkId>>,
     /// The view and the final height of the last pass, unless an entry or the filter has changed since.
     polled_at: Option<(View, Height)>,
-    /// The bytes of each dealer's fragments that were sent in the view, by whether they went to a proposer.
-    sent_bytes: (View, BTreeMap<(bool, u32), usize>),
+    /// The number of each dealer's fragments that were sent in the view, by whether they went to a proposer.
+    sent_counts: (View, BTreeMap<(bool, u32), usize>),
 }
 
 fn list_ids(block: &Block) -> Vec<ChunkId> {
     decode_system_data(&block.get_system_data()).map(|chunk| chunk.get_id()).collect()
 }
 
-/// Returns the most system data in a block of at most `block_limit` bytes.
-pub fn get_system_data_limit(block_limit: usize, context: &Context) -> usize {
-    block_limit.min(MAX_BYTES_PER_MS * context.config.slots.interval_ms as usize).max(MAX_CHUNK_BYTES)
-}
-
 impl SystemData {
     pub fn new() -> Self {
-        let (filter, entries, entry_bytes, final_ids, pending_ids, polled_at, sent_bytes) =
+        let (filter, entries, entry_bytes, final_ids, pending_ids, polled_at, sent_counts) =
             Default::default();
         let (peer_intake, client_intake) = (Intake::new(), Intake::new());
         Self {
@@ -103,7 +96,7 @@ impl SystemData {
             final_ids,
             pending_ids,
             polled_at,
-            sent_bytes,
+            sent_counts,
         }
     }
 
@@ -162,22 +155,22 @@ impl SystemData {
         }
         let has_duty = |entry: &Entry| entry.attempt.is_some() || entry.offered_view.is_some();
         self.retain_entries(|entry| has_duty(entry) || view <= entry.received_view + OFFER_VIEW_COUNT);
-        if self.sent_bytes.0 != view {
-            self.sent_bytes = (view, BTreeMap::new());
+        if self.sent_counts.0 != view {
+            self.sent_counts = (view, BTreeMap::new());
         }
         let included_ids = self.collect_included_ids(&chain.get_latest().block, chain);
         let filter = self.filter.as_ref().expect("a filter has admitted the entries");
-        let limit = get_system_data_limit(predict_block_limit(), context);
-        // The dealers share a block, so that a proposer is offered little more than it can include.
-        let quotas = [limit, limit / filter.count_sending_dealers().max(1)];
+        let pace = Pace::new(get_system_data_limit(predict_block_limit(), chain, context), filter);
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         let mut try_send = |chunk: &Chunk, recipient: ValidatorIndex, is_offer: bool| {
             if let ChunkId { kind: ChunkKind::Fragment, sender, .. } = chunk.get_id() {
-                let sent_bytes = self.sent_bytes.1.entry((is_offer, sender)).or_default();
-                if *sent_bytes >= quotas[usize::from(is_offer)] {
+                let sent_count = self.sent_counts.1.entry((is_offer, sender)).or_default();
+                if *sent_count
+                    >= if is_offer { pace.get_offer_count(sender, view) } else { pace.get_forward_count() }
+                {
                     return false;
                 }
-                *sent_bytes += chunk.get_encoded_size();
+                *sent_count += 1;
             }
             batches.entry((recipient, is_offer)).or_default().push(chunk.clone());
             true
@@ -189,7 +182,7 @@ impl SystemData {
                 let forwarder = select_forwarder(count as usize, context).unwrap_or(own_index);
                 if try_send(&entry.chunk, forwarder, false) {
                     let timeout = if id.kind == ChunkKind::Fragment {
-                        FRAGMENT_TIMEOUT_BLOCK_COUNT
+                        pace.get_fragment_timeout()
                     } else {
                         TIMEOUT_BLOCK_COUNT
                     };
