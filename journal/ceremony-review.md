@@ -47,7 +47,8 @@ No file or log held a new share or a group secret in plain form. `crates/dkg/che
 
 ## Ways to stop progress
 
-None of these breaks P1 to P4. I derived the first three by reading, and did not run them.
+None of these breaks P1 to P4. I derived the first three by reading, and did not run them. The [first](key-ceremony.md#the-default-waits-for-all) and the
+[third](setup-chain.md#a-second-run) have since been fixed.
 
 - **A denied share can halt full certificates within the fault bound.** From 13 validators on, the default lets f'/4 be absent. One faulty dealer denies them their
   shares, and f' faulty attesters then withhold theirs. The docs give the margin. But the change that would supply the shares needs new blocks, which stop

@@ -30,6 +30,22 @@ the ordinary fetch of final blocks. The last block carries the addresses and par
 
 The names are values of `tiercert-sim model handover --forced --weakening`.
 
+## Two statements
+
+A validator votes for one last block in an epoch. At first it voted as soon as its operator approved, so two statements with more than f approvals each halted the epoch for good.
+Running `propose` again after a late report was enough to get two.
+
+| Option | Flaw |
+|---|---|
+| Withdraw a vote, or report again and choose | With f double voters, either block of an even split may already be final |
+| Each report names one proposer, who signs one statement | One faulty proposer still splits the operators |
+| Operators exchange a second file before they approve | One more manual step for each operator |
+| Rounds with locks, as in Tendermint | Complete, but safety would rest on locks in logs that are lost here |
+| Validators exchange the operators' choices, and vote once t agree (chosen) | See below |
+
+An *endorsement* is unsigned, repeated to all peers and replaceable, so the voting rule and its model are unchanged. It ends with the report's nonce: a restored copy may hold
+one that its operator has replaced. Faulty validators can still split the votes, by endorsing both blocks while operators move from one to the other.
+
 ## Measured
 
 In the simulator, one seed each, from the first report until every validator has saved a new block. Exactly t report and approve at once.
@@ -45,5 +61,5 @@ Real processes were run with 10 validators only.
 
 ## Open
 
-- If more than f operators approve each of two statements, the epoch cannot end. Withdrawing an approval would need another agreement.
+- A lost group secret cannot be replaced. The first design took a new key from a setup chain, and every client would need a second rule for that.
 - A reporter's status shows `recovering`, and only its log names the forced handover.

@@ -45,3 +45,12 @@ validators, and 44 s from 250 to 500. From 500 to 1,000 it alone needs 84 s of t
 The wait guarantees that a correct proposer can include each complaint. A censored complainer gets no share, like an absent validator, and secrecy is not
 affected. The default `min_attestations` accepts f'/4 of those anyway. So with at most f'/8 silent parties the freeze now waits for 32 proposers, or 16 s.
 Harm then needs 32 faulty proposers in a row, and leaves 7/8 of the new set's margin. Sets of up to 96 validators wait as before.
+
+## The default waits for all
+
+The default of n' - f'/4 attestations was unsafe. One faulty dealer denies the absent members their shares, f' faulty attesters withhold theirs, and fewer than t' remain.
+Since t' + f' = n', one absent member is enough. No later repair exists: the correct holders are too few to rebuild a share, and the chain stops 8 heights later.
+Publishing the absent shares breaks the rule that no used share is public, and verifiable encryption would be a new primitive.
+
+So new shares need all n' attestations by default. A lower `min_attestations` is the operators' choice, and `propose` and `approve` print the faults that it still tolerates.
+The shorter wait above cannot exceed that choice: a censored member does not attest, and so counts against `min_attestations`.

@@ -14,6 +14,17 @@ Whoever ran `genesis` could forge full certificates. The ceremony needs an order
 | The genesis time | A required option | By default the slot of the last block, which is the same for all |
 | When a node may stop | The others may still need its blocks | 2 s after all vote in epoch 1, or 20 s after its own entry |
 
+## A second run
+
+The same keys, roster and options give the same setup chain, so a faulty operator could replay an earlier run.
+
+| Replay of | Harm | Remedy |
+|---|---|---|
+| Messages, into new blocks | Old attestations freeze new dealings that deny every share | Messages and dealings are bound to the block that completed the change's content |
+| Whole blocks | The earlier group key | An operator approves only after a block has covered its nonce, and records that. It refuses a result with its approval and without that record. `--attempt` gives a new chain |
+
+A mandatory unique label would be simpler, but nothing detects a reused one. A token in the key directory returns with each backup of it.
+
 ## Measured
 
 40 operators on one loaded machine, one of them absent, at width 1, one run: the ceremony was ready after 13 s, and the command ended after 37 s. All 39 wrote the same genesis.

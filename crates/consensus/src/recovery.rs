@@ -76,7 +76,10 @@ impl Recovery {
             is_log_lost: log.is_lost,
             is_log_copy: log.is_copy,
             confirmation: Confirmation::Pending,
-            report: log.report.map(|report| LoggedReport { nonce: log.get_report_nonce(), ..report }),
+            report: log.report.map(|mut report| {
+                report.set_nonce(log.get_report_nonce());
+                report
+            }),
         }
     }
 
@@ -99,12 +102,23 @@ impl Recovery {
     /// Returns the nonce to log: that of an earlier report if it is still valid, and otherwise `new_nonce`.
     pub(crate) fn record_report(&mut self, new_nonce: Hash) -> Hash {
         self.is_log_lost |= std::mem::take(&mut self.is_log_copy);
-        *self.report.get_or_insert_default().nonce.get_or_insert(new_nonce)
+        let report = self.report.get_or_insert_default();
+        let nonce = report.nonce.unwrap_or(new_nonce);
+        report.set_nonce(Some(nonce));
+        nonce
     }
 
-    /// Returns whether `approval` is the only one of this epoch, and follows a report.
-    pub(crate) fn record_approval(&mut self, approval: ForceApproval) -> bool {
-        self.report.as_mut().is_some_and(|report| *report.approval.get_or_insert(approval) == approval)
+    /// Returns whether the endorsement follows a report, and no approval of another block.
+    pub(crate) fn record_endorsement(&mut self, block: ForceApproval) -> bool {
+        let report = self.report.as_mut().filter(|report| report.approval.is_none_or(|other| other == block));
+        report.map(|report| report.endorsement = Some(block)).is_some()
+    }
+
+    /// Returns the endorsed block, unless the validator has approved one in this epoch.
+    pub(crate) fn record_approval(&mut self) -> Option<ForceApproval> {
+        let report = self.report.as_mut().filter(|report| report.approval.is_none())?;
+        report.approval = report.endorsement;
+        report.approval
     }
 
     /// Whether the log qualifies for the second path.
@@ -191,7 +205,7 @@ impl Recovery {
 
     pub(crate) fn mark_log_lost(&mut self) {
         self.is_log_lost = true;
-        self.report.iter_mut().for_each(|report| report.nonce = None);
+        self.report.iter_mut().for_each(|report| report.set_nonce(None));
         if let Phase::Resumed(_) = self.phase {
             self.phase = Phase::Querying;
         }

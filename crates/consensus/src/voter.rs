@@ -12,8 +12,8 @@
 //! A voter serves one epoch. For a closing block, rule 3 casts a close vote, which names the epoch's last block. So a
 //! closing block is never final, and its height is left to the next epoch.
 //!
-//! A report for a forced handover ends rules 1 to 4 in the epoch. The operator can then approve one last block, with a
-//! close vote that belongs to no view.
+//! A report for a forced handover ends rules 1 to 4 in the epoch. The validator can then approve one last block that
+//! its operator has endorsed, with a close vote that belongs to no view.
 //!
 //! A vote is durable before it is permitted, with the blocks and proofs that allowed it. A store vote is permitted
 //! once the blocks up to its height are durable.
@@ -65,8 +65,10 @@ pub enum Event {
     OwnVote(Statement),
     /// The operator stops rules 1 to 4 for a forced handover. The nonce must be new.
     Report(Hash),
-    /// The operator approves a last block, which is given if no validator has proposed it.
-    Approval(ForceApproval, Option<Arc<Block>>),
+    /// The operator chooses a last block, which is given if no validator has proposed it.
+    Endorsement(ForceApproval, Option<Arc<Block>>),
+    /// The validator votes for the endorsed block. The caller chooses the time.
+    Approval,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -174,7 +176,8 @@ impl Voter {
                 let record = Record::Report(Some(self.recovery.record_report(nonce)));
                 vec![self.persist(vec![record], Unsynced::Report)]
             }
-            Event::Approval(approval, block) => self.approve(approval, block, tree).into_iter().collect(),
+            Event::Endorsement(id, block) => self.endorse(id, block, tree).into_iter().collect(),
+            Event::Approval => self.approve().into_iter().collect(),
         });
         actions
     }
@@ -239,21 +242,26 @@ impl Voter {
         actions
     }
 
-    fn approve(
+    fn endorse(
         &mut self,
-        approval: ForceApproval,
+        id: ForceApproval,
         block: Option<Arc<Block>>,
         tree: &mut BlockTree,
     ) -> Option<Action> {
-        self.recovery.record_approval(approval).then(|| {
+        self.recovery.record_endorsement(id).then(|| {
             block.into_iter().for_each(|block| tree.insert_block(block));
-            let mut records = tree.take_unlogged_records(approval.block_hash);
-            records.push(Record::Approval(approval));
-            self.persist(records, Unsynced::Vote(approval.to_statement()))
+            let mut records = tree.take_unlogged_records(id.block_hash);
+            records.push(Record::Endorsement(id));
+            self.persist(records, Unsynced::Report)
         })
     }
 
-    /// Whether the validator has reported, and that and any approval are durable.
+    fn approve(&mut self) -> Option<Action> {
+        let approval = self.recovery.record_approval()?;
+        Some(self.persist(vec![Record::Approval(approval)], Unsynced::Vote(approval.to_statement())))
+    }
+
+    /// Whether the validator has reported, and that and any endorsement and approval are durable.
     pub fn is_report_durable(&self) -> bool {
         self.recovery.get_report().is_some_and(|report| {
             let approval = report.approval.map(|approval| Unsynced::Vote(approval.to_statement()));

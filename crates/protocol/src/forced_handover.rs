@@ -50,7 +50,9 @@ pub enum ForceError {
     OversizedBlock(usize),
     #[error("this validator has not reported in this epoch")]
     NotReported,
-    #[error("this validator has approved the last block {0}, and approves no other in this epoch")]
+    #[error(
+        "t validators have endorsed the last block {0}, so this one has voted for it: all must approve that statement"
+    )]
     OtherApproval(Hash),
 }
 

@@ -341,6 +341,7 @@ impl Ingress<'_> {
             Message::Shutdown => Message::Shutdown,
             Message::DrainAnnouncement => Message::DrainAnnouncement,
             Message::DrainObjection => Message::DrainObjection,
+            Message::Endorsement { block_hash } => Message::Endorsement { block_hash },
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::EvidenceRequest(request) => Message::EvidenceRequest(request),

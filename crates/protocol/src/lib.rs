@@ -19,6 +19,7 @@ mod coding;
 mod config;
 mod data;
 mod drain;
+mod endorsements;
 mod execution;
 pub mod follower;
 mod forced_handover;

@@ -474,6 +474,10 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     DrainAnnouncement,
     /// To a draining validator: the sender has begun to refuse its clients.
     DrainObjection,
+    /// The sender's operator has chosen this last block for a forced handover.
+    Endorsement {
+        block_hash: Hash,
+    },
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;

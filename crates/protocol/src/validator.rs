@@ -23,6 +23,7 @@ use crate::{
     config::Config,
     data::{Arrival, Entry, Proposals, Transactions, seal_block},
     drain::{Drain, ServiceStatus},
+    endorsements::Endorsements,
     execution::Executions,
     freshness::Freshness,
     identity::NodeIdentity,
@@ -80,6 +81,7 @@ pub struct Validator {
     traces: Traces,
     shutdown: Option<Shutdown>,
     drain: Drain,
+    endorsements: Endorsements,
     has_revoked_votes: bool,
     deadline_us: u64,
     /// `deadline_us`, while the driver waits for it.
@@ -157,6 +159,7 @@ impl Validator {
             settled_at: None,
             shutdown: None,
             drain: Drain::default(),
+            endorsements: Endorsements::default(),
             has_revoked_votes: false,
             sync_started_at_us: None,
             sync_latency: SyncLatency::default(),
@@ -717,6 +720,7 @@ impl Validator {
     }
 
     fn advance_recovery(&mut self) {
+        self.advance_endorsements();
         let status = (self.is_voting(), self.overlay.links.is_isolated());
         self.router.poll(self.chain.get_highest_saved(), status, &self.context, &mut self.outbox);
         if self.is_quorum_running() && !self.surveys.is_starting() {

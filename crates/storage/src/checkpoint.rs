@@ -96,6 +96,7 @@ impl Checkpoint {
         }
         if let Some(report) = &state.report {
             appender.push(Entry::Report(report.nonce), &())?;
+            report.endorsement.map(|block| appender.push(Entry::Endorsement(block), &())).transpose()?;
             report.approval.map(|approval| appender.push(Entry::Approval(approval), &())).transpose()?;
         }
         for vote in &state.votes {

@@ -163,6 +163,7 @@ pub enum Entry {
     },
     Report(Option<Hash>),
     Approval(ForceApproval),
+    Endorsement(ForceApproval),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -173,8 +173,16 @@ fn recover_active(
 fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender, Checkpoint, Reader)> {
     let newest = find_newest_segment(directory, identity, 0)?;
     let mut number = newest.as_ref().map_or(1, |(_, header)| header.number.saturating_add(1));
-    if identity.owner != Owner::Follower {
-        tracing::warn!("{} has no usable {ACTIVE_NAME}: the vote log is lost", directory.path.display());
+    let path = directory.path.display();
+    match identity.owner {
+        Owner::Follower => {}
+        // That is the state at the first start of every joiner.
+        Owner::Joiner(_) if newest.is_none() => {
+            tracing::info!(
+                "{path} has no {ACTIVE_NAME}: the vote log counts as lost until the chain confirms it"
+            )
+        }
+        _ => tracing::warn!("{path} has no usable {ACTIVE_NAME}: the vote log is lost"),
     }
     let (indexed_height, pruned_height) =
         newest.as_ref().map(|(_, header)| (header.tip_height, header.pruned_height)).unwrap_or_default();
@@ -263,6 +271,7 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
         Entry::Floor(view) => Some(Record::Floor(view)),
         Entry::StateLost => Some(Record::StateLost),
         Entry::Report(nonce) => Some(Record::Report(nonce)),
+        Entry::Endorsement(block) => Some(Record::Endorsement(block)),
         Entry::Approval(approval) => Some(Record::Approval(approval)),
         Entry::Proof => reader.read_value(extent)?.map(Record::Proof),
         Entry::Saved { epoch } => reader.read_value(extent)?.map(|(height, signers, signature)| {

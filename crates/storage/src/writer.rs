@@ -234,6 +234,7 @@ impl Writer {
             Record::Floor(view) => drop(appender.push(Entry::Floor(*view), &())?),
             Record::StateLost => drop(appender.push(Entry::StateLost, &())?),
             Record::Report(nonce) => drop(appender.push(Entry::Report(*nonce), &())?),
+            Record::Endorsement(block) => drop(appender.push(Entry::Endorsement(*block), &())?),
             Record::Approval(approval) => drop(appender.push(Entry::Approval(*approval), &())?),
             Record::Proof(proof) => drop(appender.push(Entry::Proof, proof)?),
             Record::EpochStart(start) => {

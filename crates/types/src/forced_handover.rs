@@ -20,10 +20,22 @@ const SYSTEM_DATA_TAG: &[u8] = b"tiercert/v1/force";
 pub struct LoggedReport {
     /// `None` once the log may have lost records since the report.
     pub nonce: Option<Hash>,
+    /// The operator's latest choice. It binds nobody, and ends with `nonce`.
+    pub endorsement: Option<ForceApproval>,
+    /// The validator's only vote for a last block in this epoch.
     pub approval: Option<ForceApproval>,
 }
 
-/// The last block that an operator has approved.
+impl LoggedReport {
+    /// A log that may be old can hold an endorsement that the operator has since replaced.
+    pub fn set_nonce(&mut self, nonce: Option<Hash>) {
+        if std::mem::replace(&mut self.nonce, nonce) != nonce {
+            self.endorsement = None;
+        }
+    }
+}
+
+/// The last block of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ForceApproval {
     pub height: Height,

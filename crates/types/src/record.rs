@@ -48,7 +48,9 @@ pub enum Record {
     /// The report for a forced handover, with its nonce. It turns a copy into a lost log, so that a later copy of this log
     /// differs from it.
     Report(Option<Hash>),
-    /// It follows a `Report`.
+    /// It follows a `Report`, and replaces any earlier one.
+    Endorsement(ForceApproval),
+    /// It follows an `Endorsement`.
     Approval(ForceApproval),
 }
 
@@ -94,17 +96,18 @@ impl DurableState {
             Record::Proof(proof) => drop(self.proofs.insert(proof.statement, proof.clone())),
             Record::Floor(view) => {
                 let nonce = self.get_report_nonce();
-                self.report.iter_mut().for_each(|report| report.nonce = nonce);
+                self.report.iter_mut().for_each(|report| report.set_nonce(nonce));
                 (self.floor, self.is_lost, self.is_copy) = (self.floor.max(*view), false, false)
             }
             Record::StateLost => {
                 self.is_lost = true;
-                self.report.iter_mut().for_each(|report| report.nonce = None);
+                self.report.iter_mut().for_each(|report| report.set_nonce(None));
             }
             Record::Report(nonce) => {
                 self.is_lost |= std::mem::take(&mut self.is_copy);
-                self.report.get_or_insert_default().nonce = *nonce;
+                self.report.get_or_insert_default().set_nonce(*nonce);
             }
+            Record::Endorsement(block) => self.report.get_or_insert_default().endorsement = Some(*block),
             Record::Approval(approval) => self.report.get_or_insert_default().approval = Some(*approval),
             Record::Saved(saved) => self.saved = Some(saved.clone()),
             Record::Final(tip) if tip.block.header.get_height() > self.get_tip_height() => {

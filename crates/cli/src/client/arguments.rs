@@ -144,3 +144,19 @@ pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     ensure!(bytes.len() <= max_bytes, "{} exceeds the limit of {max_bytes} bytes", path.display());
     Ok(bytes)
 }
+
+/// The options of `epoch approve` and `epoch force approve`.
+#[derive(Args)]
+pub struct ApproveArguments {
+    /// The file from `propose`.
+    pub file: PathBuf,
+    /// The config.toml of the running validator.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Only check the file and print its summary.
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Print the summary as JSON.
+    #[arg(long)]
+    pub json: bool,
+}

@@ -13,7 +13,7 @@ use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, GenesisCoverage};
 
 use super::{
-    arguments::ConnectionArguments,
+    arguments::{ApproveArguments, ConnectionArguments},
     force::{self, ForceCommand},
 };
 use crate::{
@@ -62,21 +62,6 @@ pub struct ProposeArguments {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
-}
-
-#[derive(Args)]
-pub struct ApproveArguments {
-    /// The file from `epoch propose`.
-    file: PathBuf,
-    /// The config.toml of the running validator.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// Only check the change and print its difference.
-    #[arg(long)]
-    dry_run: bool,
-    /// Print the difference as JSON.
-    #[arg(long)]
-    json: bool,
 }
 
 #[derive(Args)]

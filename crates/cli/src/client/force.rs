@@ -11,6 +11,7 @@ use tiercert_config::{NodeConfig, read_json, replace_json};
 use tiercert_node::control::{ForceRequest, Reply, Request, send_request};
 use tiercert_types::{ForceReport, ForceStatement, ForceSummary, ValidatorIndex};
 
+use super::arguments::ApproveArguments;
 use crate::{
     exit::BadInput,
     output::{print_json, print_line},
@@ -22,7 +23,7 @@ const ASSUMPTIONS: &str = "\
 A forced handover forks the chain unless all of this holds:
   - At least f+1 reporters are correct, and their vote logs hold every vote that they have sent.
   - None of those is later rolled back to before its report without detecting it.
-  - No correct operator approves two statements for one epoch.
+  - An operator that loses or restores its log after an approval approves no other statement for that epoch.
   - At most f validators are Byzantine or have had a rollback that they did not detect.";
 
 #[derive(Subcommand)]
@@ -33,7 +34,7 @@ pub enum ForceCommand {
     /// Check the reports of at least t validators, and write the statement that their operators approve.
     #[command(after_help = ASSUMPTIONS)]
     Propose(ProposeArguments),
-    /// Vote for the last block of a statement. A validator approves one statement in an epoch, and t approvals end it.
+    /// Choose a statement, in place of any earlier one. Once t operators have chosen the same, it is binding and ends the epoch.
     #[command(after_help = ASSUMPTIONS)]
     Approve(ApproveArguments),
 }
@@ -59,21 +60,6 @@ pub struct ProposeArguments {
     /// The file that receives the statement.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Print the summary as JSON.
-    #[arg(long)]
-    json: bool,
-}
-
-#[derive(Args)]
-pub struct ApproveArguments {
-    /// The file from `epoch force propose`.
-    file: PathBuf,
-    /// The config.toml of the running validator, which has reported.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// Only check the statement and print its summary.
-    #[arg(long)]
-    dry_run: bool,
     /// Print the summary as JSON.
     #[arg(long)]
     json: bool,
@@ -150,7 +136,7 @@ fn approve_statement(arguments: &ApproveArguments) -> anyhow::Result<()> {
         ),
         false => (
             ForceRequest::Approve(statement),
-            "The validator has stored the approval, and sends it to its peers.",
+            "The validator has stored the approval. It votes for the block once t operators have approved the same.",
         ),
     };
     print_summary(&request_summary(&arguments.config, request)?, next_step, arguments.json)

@@ -203,14 +203,18 @@ impl Agreement {
         self.revision = 0;
     }
 
-    pub fn handle_approval(
+    pub fn handle_approval(&mut self, chain: &mut Chain, log: &mut Log) {
+        self.dispatch(Event::Approval, chain, log);
+    }
+
+    pub fn handle_endorsement(
         &mut self,
-        approval: ForceApproval,
+        id: ForceApproval,
         block: Option<Arc<Block>>,
         chain: &mut Chain,
         log: &mut Log,
     ) {
-        self.dispatch(Event::Approval(approval, block), chain, log);
+        self.dispatch(Event::Endorsement(id, block), chain, log);
         // The block may have become final before it was held.
         chain.refresh();
     }

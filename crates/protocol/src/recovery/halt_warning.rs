@@ -28,7 +28,8 @@ impl HaltWarning {
         let (threshold, fault_bound) = (context.config.threshold, context.config.get_fault_bound());
         if let Some(report) = recovery.get_report() {
             tracing::warn!(
-                has_approved = report.approval.is_some(),
+                has_endorsed = report.endorsement.is_some(),
+                has_voted = report.approval.is_some(),
                 "this validator has reported for a forced handover: it votes again once {threshold} operators have run \
                  `tiercert epoch force approve`, or a change has ended the epoch"
             );

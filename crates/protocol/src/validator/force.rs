@@ -63,16 +63,26 @@ impl Validator {
         Ok(self.evaluate_statement(statement)?.summary)
     }
 
-    /// Votes for the last block of `statement`, also after a restart, until t such votes have made it final.
+    /// Endorses the last block of `statement` in place of any other, also after a restart. The validator votes for it once
+    /// t validators endorse it, and can then endorse no other.
     pub fn approve_statement(&mut self, statement: &ForceStatement) -> Result<ForceSummary, ForceError> {
         let ForcedEnd { summary, new_block } = self.evaluate_statement(statement)?;
-        let approval = ForceApproval { height: summary.height, block_hash: summary.block_hash };
-        self.agreement.handle_approval(approval, new_block, &mut self.chain, &mut self.log);
+        let id = ForceApproval { height: summary.height, block_hash: summary.block_hash };
+        self.agreement.handle_endorsement(id, new_block, &mut self.chain, &mut self.log);
         self.settled_at = None;
-        match self.agreement.get_voter().get_recovery().get_report().and_then(|report| report.approval) {
-            Some(logged) if logged == approval => Ok(summary),
-            Some(logged) => Err(ForceError::OtherApproval(logged.block_hash)),
+        match self.agreement.get_voter().get_recovery().get_report().map(|report| report.approval) {
+            Some(Some(approval)) if approval != id => Err(ForceError::OtherApproval(approval.block_hash)),
+            Some(_) => Ok(summary),
             None => Err(ForceError::NotReported),
+        }
+    }
+
+    pub(super) fn advance_endorsements(&mut self) {
+        let Some(report) = self.agreement.get_voter().get_recovery().get_report() else { return };
+        let Some(id) = report.approval.or(report.endorsement) else { return };
+        if self.endorsements.poll(id.block_hash, &self.context, &mut self.outbox) && report.approval.is_none()
+        {
+            self.agreement.handle_approval(&mut self.chain, &mut self.log);
         }
     }
 }

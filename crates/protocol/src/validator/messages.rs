@@ -168,6 +168,7 @@ impl Validator {
             Message::Activity(votes) => overlay.handle_activity(sender, votes, chain, context, outbox),
             Message::Shutdown => overlay.handle_shutdown(sender, chain),
             Message::DrainAnnouncement => self.drain.handle_announcement(sender, context),
+            Message::Endorsement { block_hash } => self.endorsements.handle_endorsement(sender, block_hash),
             Message::DrainObjection => self.drain.handle_objection(sender, outbox),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],

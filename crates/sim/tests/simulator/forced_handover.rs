@@ -128,19 +128,58 @@ fn reporter_casts_no_further_vote_in_its_epoch_also_after_a_restart() -> TestRes
     simulation.finish()
 }
 
+/// The votes are dropped, so the epoch does not end.
 #[test]
-fn validator_approves_one_statement_and_only_after_its_report() -> TestResult {
-    let mut simulation = start_halted(7, 3)?;
-    let statement = collect_reports(&mut simulation, &[0, 1, 2, 3, 4, 5])?;
+fn validator_votes_for_one_statement_and_only_after_its_report() -> TestResult {
+    let (mut simulation, all) = (start_halted(7, 3)?, Vec::from_iter(0..7));
+    let statement = collect_reports(&mut simulation, &all[..6])?;
     let rival = ForceStatement { reports: statement.reports[1..].to_vec() };
     assert_eq!(simulation.approve_statement(6, &statement), Err(ForceError::NotReported));
-    let summary = approve(&mut simulation, &[3], &statement);
+    drop_traffic(&mut simulation, &all, &all, &[Traffic::CommitVotes]);
+    let summary = approve(&mut simulation, &all[..5], &statement);
     simulation.run_for(SECOND)?;
     restart_processes(&mut simulation, &[3]);
     assert_eq!(simulation.approve_statement(3, &rival), Err(ForceError::OtherApproval(summary.block_hash)));
     let reordered = ForceStatement { reports: statement.reports.into_iter().rev().collect() };
     assert_eq!(simulation.approve_statement(3, &reordered), Ok(summary));
     Ok(())
+}
+
+#[test]
+fn operators_that_are_split_between_two_statements_can_still_agree_on_one() -> TestResult {
+    for validator_count in [4, 10, 40] {
+        let (fault_bound, all) = (get_fault_bound(validator_count), Vec::from_iter(0..validator_count));
+        let mut simulation = start_halted(validator_count, fault_bound + 1)?;
+        let statement = collect_reports(&mut simulation, &all)?;
+        let rival = ForceStatement { reports: statement.reports[1..].to_vec() };
+        let (first_half, second_half) = all.split_at(validator_count / 2);
+        let summary = approve(&mut simulation, first_half, &statement);
+        assert_ne!(approve(&mut simulation, second_half, &rival).block_hash, summary.block_hash);
+        simulation.run_for(10 * SECOND)?;
+        assert_eq!(simulation.get_epoch(), 0);
+        approve(&mut simulation, &second_half[..second_half.len() - fault_bound], &statement);
+        simulation.wait_for_new_block(&all, Level::Saved, 40 * SECOND)?;
+        assert!(simulation.get_chain().iter().any(|block| block.hash == summary.block_hash));
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// Its operator may have chosen another statement since the backup.
+#[test]
+fn copy_of_a_log_endorses_nothing_until_its_operator_approves_again() -> TestResult {
+    let (mut simulation, all) = (start_halted(4, 2)?, [0, 1, 2, 3]);
+    let statement = collect_reports(&mut simulation, &all)?;
+    approve(&mut simulation, &[0], &statement);
+    simulation.run_for(SECOND)?;
+    simulation.back_up_disk(0);
+    simulation.replace_disk(0, DiskFault::Copy);
+    restart_processes(&mut simulation, &all);
+    approve(&mut simulation, &[2, 3], &statement);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(simulation.get_epoch(), 0);
+    approve(&mut simulation, &[0], &statement);
+    wait_for_epoch(&mut simulation, 1, 30 * SECOND)
 }
 
 #[test]

@@ -202,6 +202,7 @@ fn build_samples() -> Vec<Message> {
         Message::Shutdown,
         Message::DrainAnnouncement,
         Message::DrainObjection,
+        Message::Endorsement { block_hash },
         Message::ProposalConfirmation { header: block.header.clone(), proof: Some(aggregate.clone()) },
         Message::BlockEcho { block_hash: block.hash, is_query: true },
         Message::NoncePath(path.clone()),

@@ -51,9 +51,12 @@ fn create_reported_log() -> TestLog {
 #[test]
 fn report_and_approval_outlast_segments() {
     let (mut log, approval) = (create_reported_log(), ForceApproval { height: Height(4), block_hash: NONCE });
-    log.commit(&[Record::Approval(approval)]);
+    log.commit(&[Record::Endorsement(approval), Record::Approval(approval)]);
     for _ in 0..2 {
-        assert_eq!(log.open().2.report, Some(LoggedReport { nonce: Some(NONCE), approval: Some(approval) }));
+        assert_eq!(
+            log.open().2.report,
+            Some(LoggedReport { nonce: Some(NONCE), endorsement: Some(approval), approval: Some(approval) })
+        );
         log.open().0.start_segment().unwrap();
     }
     log.assert_intact();
