@@ -106,6 +106,24 @@ fn ceremony_misses_no_slot_and_repeats_no_chunk() -> TestResult {
 }
 
 #[test]
+fn dealings_take_at_most_450_kb_of_a_block_beside_transactions() -> TestResult {
+    let mut run = Run::start(200)?;
+    while run.get_step() != Some(Step::Attest) {
+        for process in 0..OLD_COUNT {
+            let transaction = run.simulation.create_transaction(100, 60_000);
+            assert_eq!(run.simulation.submit(process, &transaction), Some(Ok(())));
+            run.simulation.run_for(20 * MILLISECOND)?;
+        }
+        run.apply_next_block()?;
+        assert!(run.cluster.blocks.len() < 50);
+    }
+    let sizes = Vec::from_iter(run.cluster.blocks.iter().map(|(_, system_data)| system_data.len()));
+    assert!((400_000..=450_000).contains(sizes.iter().max().unwrap()), "{sizes:?}");
+    println!("{sizes:?}");
+    run.simulation.finish()
+}
+
+#[test]
 fn ceremony_completes_after_f_validators_crash_with_the_chunks_that_they_hold() -> TestResult {
     for first_process in [0, 4, 7] {
         let mut run = Run::start(1)?;

@@ -19,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "b519eda8a04290c165a9669bf8e07ea3fc1fe8fc7ac0ad9bb1d1a6c579c503d7"),
+    (5, "898082bb46e267366b24963434da4448b2b89facfe0b33ae79857e1d4b2b5734"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
