@@ -68,6 +68,7 @@ Bugs:
 
 - [epoch-supervisor](epoch-supervisor.md): one protocol instance for each epoch
 - [key-ceremony](key-ceremony.md)
+- [ceremony-pacing](ceremony-pacing.md): how fast the dealings enter the chain
 - [setup-chain](setup-chain.md): the first keys, without a dealer
 - [forced-handover](forced-handover.md): resuming a halted chain
 - [peer-set](peer-set.md): changing peers and the protocol version at run time

@@ -45,5 +45,8 @@ precedes the block's finality. The model permits more: any process that started 
 
 `model conformance --handover` compares the real voter in 244,354 states, with last and closing blocks, reports and entries.
 
-Not searched: progress, P4, sets other than four, three epochs, and answers that arrive at different times. The approvals of one statement are one step.
+`--deadlock` also checks in each state that the correct validators alone can end the epoch and finalize a block of the next. It holds in the first four searches, and fails
+without closing blocks. With `--byzantine --deadlock`, 4 to 7 validators have 316,543 states, and with `--views 1`, 7 to 4 have 3,179 and 5 to 6 have 15,610.
+
+Not searched: progress after a report, P4, three epochs, and answers that arrive at different times. The approvals of one statement are one step.
 A prepared closing block is no evidence of a recent root, and that rule has no test.
