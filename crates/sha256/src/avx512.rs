@@ -2,12 +2,15 @@
 
 use std::{arch::x86_64::*, mem::transmute};
 
-use crate::padding::{Block, INITIAL_STATE, ROUND_CONSTANTS, count_blocks, write_padded};
+use crate::padding::{Block, INITIAL_STATE, ROUND_CONSTANTS, count_blocks};
 
 pub const LANE_COUNT: usize = 16;
 
 /// A group that fills fewer lanes on average is left to the SHA instructions.
 const MIN_USED_LANES: usize = 8;
+
+/// The last vector of a message may extend this far beyond its blocks.
+const SPARE_BLOCK_COUNT: usize = 1;
 
 /// The truth tables of the ternary logic instruction.
 const PARITY: i32 = 0x96;
@@ -16,7 +19,7 @@ const MAJORITY: i32 = 0xe8;
 
 /// Exists only if the processor has the instructions.
 pub struct LaneHasher {
-    /// The padded messages of a group, each in as many blocks as the longest needs.
+    /// The padded messages of a group, each in as many blocks as the longest needs. Other bytes are arbitrary.
     blocks: Vec<Block>,
 }
 
@@ -27,25 +30,64 @@ impl LaneHasher {
     }
 
     /// Returns the digests of up to 16 messages, or `None` if too many lanes would be idle.
-    pub fn hash_group<const PART_COUNT: usize>(
+    pub fn hash_group<'a, const PART_COUNT: usize>(
         &mut self,
-        group: &[[&[u8]; PART_COUNT]],
+        group: impl Iterator<Item = &'a [&'a [u8]; PART_COUNT]> + Clone,
     ) -> Option<[[u8; 32]; LANE_COUNT]> {
         let mut block_counts = [0; LANE_COUNT];
-        for (count, parts) in block_counts.iter_mut().zip(group) {
-            *count = count_blocks(parts);
+        for (count, parts) in block_counts.iter_mut().zip(group.clone()) {
+            *count = count_blocks(parts) as u32;
         }
-        let stride = block_counts.into_iter().fold(1, usize::max);
-        if block_counts.iter().sum::<usize>() < MIN_USED_LANES * stride {
+        let max_count = block_counts.into_iter().fold(1, u32::max) as usize;
+        if block_counts.iter().map(|&count| count as usize).sum::<usize>() < MIN_USED_LANES * max_count {
             return None;
         }
-        self.blocks.clear();
-        self.blocks.resize(LANE_COUNT * stride, [0; _]);
-        for ((blocks, parts), count) in self.blocks.chunks_mut(stride).zip(group).zip(block_counts) {
-            write_padded(parts, &mut blocks[..count]);
+        let stride = max_count + SPARE_BLOCK_COUNT;
+        if self.blocks.len() < LANE_COUNT * stride {
+            self.blocks.resize(LANE_COUNT * stride, [0; _]);
         }
         // SAFETY: `self` proves that the processor has the target features.
-        Some(unsafe { hash_padded(&self.blocks, stride, &block_counts) })
+        unsafe {
+            write_padded_group(group, &mut self.blocks, stride);
+            Some(hash_padded(&self.blocks, stride, &block_counts))
+        }
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn store_vector(vector: __m512i, bytes: &mut [u8], offset: usize) {
+    // SAFETY: both types are 64 bytes of plain integers.
+    bytes[offset..][..size_of::<Block>()].copy_from_slice(&unsafe { transmute::<__m512i, Block>(vector) });
+}
+
+/// Writes each message with its padding into `stride` blocks. Whole vectors cost less than calls of `memcpy` and `memset`.
+#[target_feature(enable = "avx512f,avx512bw")]
+fn write_padded_group<'a, const PART_COUNT: usize>(
+    group: impl Iterator<Item = &'a [&'a [u8]; PART_COUNT]>,
+    blocks: &mut [Block],
+    stride: usize,
+) {
+    for (blocks, parts) in blocks.chunks_exact_mut(stride).zip(group) {
+        let (bytes, mut length) = (blocks.as_flattened_mut(), 0);
+        for part in parts {
+            let (whole_blocks, tail) = part.as_chunks::<{ size_of::<Block>() }>();
+            for block in whole_blocks {
+                // SAFETY: `block` has the 64 bytes that are read.
+                store_vector(unsafe { _mm512_loadu_si512(block.as_ptr().cast()) }, bytes, length);
+                length += block.len();
+            }
+            if !tail.is_empty() {
+                // SAFETY: the mask selects the bytes of `tail`, and no others are accessed.
+                let vector = unsafe { _mm512_maskz_loadu_epi8((1 << tail.len()) - 1, tail.as_ptr().cast()) };
+                store_vector(vector, bytes, length);
+                length += tail.len();
+            }
+        }
+        // The padding has at most 64 bytes before the length.
+        store_vector(_mm512_maskz_set1_epi8(1, i8::MIN), bytes, length);
+        let end = count_blocks(parts) * size_of::<Block>();
+        bytes[end - size_of::<u64>()..end].copy_from_slice(&(length as u64 * 8).to_be_bytes());
     }
 }
 
@@ -84,7 +126,7 @@ macro_rules! compute_sigma {
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
 fn run_rounds(mut variables: [__m512i; 8], mut words: [__m512i; 16]) -> [__m512i; 8] {
-    let add = |left, right| _mm512_add_epi32(left, right);
+    use _mm512_add_epi32 as add;
     for (pass, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
         // Unrolled, so that the message schedule stays in registers.
         macro_rules! run_pass {
@@ -110,27 +152,29 @@ fn run_rounds(mut variables: [__m512i; 8], mut words: [__m512i; 16]) -> [__m512i
 
 /// The message of lane k is `block_counts[k]` blocks from index `k * stride`.
 #[target_feature(enable = "avx512f,avx512bw")]
-fn hash_padded(
-    blocks: &[Block],
-    stride: usize,
-    block_counts: &[usize; LANE_COUNT],
-) -> [[u8; 32]; LANE_COUNT] {
-    let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
-    let mut state = INITIAL_STATE.map(|word| _mm512_set1_epi32(word.cast_signed()));
-    for index in 0..stride {
-        let mut active_lanes = 0;
+fn hash_padded(blocks: &[Block], stride: usize, block_counts: &[u32; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
+    // SAFETY: both types are 64 bytes of plain integers.
+    let block_counts = unsafe { transmute::<[u32; LANE_COUNT], __m512i>(*block_counts) };
+    let (mut rows, mut state) = ([_mm512_setzero_si512(); LANE_COUNT], [_mm512_setzero_si512(); 8]);
+    for (vector, word) in state.iter_mut().zip(INITIAL_STATE) {
+        *vector = _mm512_set1_epi32(word.cast_signed());
+    }
+    for index in 0..stride - SPARE_BLOCK_COUNT {
         for (lane, row) in rows.iter_mut().enumerate() {
             // SAFETY: both types are 64 bytes of plain integers.
             *row = unsafe { transmute::<Block, __m512i>(blocks[lane * stride + index]) };
-            active_lanes |= u16::from(index < block_counts[lane]) << lane;
         }
+        let active_lanes = _mm512_cmpgt_epu32_mask(block_counts, _mm512_set1_epi32(index as i32));
         let variables = run_rounds(state, transpose_big_endian(rows));
         for (word, variable) in state.iter_mut().zip(variables) {
             *word = _mm512_mask_add_epi32(*word, active_lanes, *word, variable);
         }
     }
     rows[..state.len()].copy_from_slice(&state);
-    // SAFETY: both types are 32 bytes of plain integers.
-    transpose_big_endian(rows)
-        .map(|row| unsafe { transmute::<__m256i, [u8; 32]>(_mm512_castsi512_si256(row)) })
+    let mut digests = [[0; 32]; LANE_COUNT];
+    for (digest, row) in digests.iter_mut().zip(transpose_big_endian(rows)) {
+        // SAFETY: both types are 32 bytes of plain integers.
+        *digest = unsafe { transmute::<__m256i, [u8; 32]>(_mm512_castsi512_si256(row)) };
+    }
+    digests
 }

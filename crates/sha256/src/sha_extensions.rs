@@ -20,7 +20,7 @@ impl PairHasher {
             .then_some(Self { blocks: Default::default() })
     }
 
-    pub fn hash_pair<const PART_COUNT: usize>(&mut self, pair: &[[&[u8]; PART_COUNT]; 2]) -> [[u8; 32]; 2] {
+    pub fn hash_pair<const PART_COUNT: usize>(&mut self, pair: [&[&[u8]; PART_COUNT]; 2]) -> [[u8; 32]; 2] {
         for (blocks, parts) in self.blocks.iter_mut().zip(pair) {
             blocks.clear();
             blocks.resize(count_blocks(parts), [0; _]);
