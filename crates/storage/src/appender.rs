@@ -108,12 +108,12 @@ impl Appender {
         if length > MAX_PAYLOAD_BYTES {
             return Err(Error::RecordTooLarge { length });
         }
-        self.buffer
-            .extend_to(start + FRAME_HEADER_BYTES + length.next_multiple_of(FRAME_HEADER_BYTES))
+        let frame = self
+            .buffer
+            .extend_unwritten(start + FRAME_HEADER_BYTES + length.next_multiple_of(FRAME_HEADER_BYTES))
             .add_context(ALLOCATION, &self.file.path)?;
-        let (header_bytes, payload_bytes) = self.buffer.get_bytes()[start..].split_at_mut(FRAME_HEADER_BYTES);
-        payload.serialize(&mut &mut *payload_bytes).expect("the buffer has the length of the payload");
-        let header = FrameHeader::new(entry, &payload_bytes[..length], self.synced_offset);
+        let (header_bytes, payload_bytes) = frame.split_at_mut(FRAME_HEADER_BYTES);
+        let header = FrameHeader::write_payload(entry, payload, payload_bytes, self.synced_offset);
         header_bytes.copy_from_slice(&header.encode(&self.header, offset));
         self.frame_count += 1;
         Ok(header.get_payload_extent(&self.header, offset))

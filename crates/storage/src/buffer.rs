@@ -42,14 +42,17 @@ impl WriteBuffer {
 
     /// Extends the content with zeros to `length`.
     pub fn extend_to(&mut self, length: usize) -> io::Result<()> {
+        self.extend_unwritten(length).map(|added| added.fill(0))
+    }
+
+    /// Extends the content to `length`, and returns the added bytes. They are stale, so the caller must write them all.
+    pub fn extend_unwritten(&mut self, length: usize) -> io::Result<&mut [u8]> {
         if length > self.memory.len() {
             let mut memory = map_memory(length)?;
             memory[..self.length].copy_from_slice(self.get_bytes());
             self.memory = memory;
         }
-        self.memory[self.length..length].fill(0);
-        self.length = length;
-        Ok(())
+        Ok(&mut self.memory[std::mem::replace(&mut self.length, length)..length])
     }
 
     /// Keeps only `range`, and releases the memory that an unusually large write needed.

@@ -5,7 +5,7 @@
 //! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
 //! two sectors. Everything that safety depends on is in frame headers, never in payloads.
 
-use std::path::Path;
+use std::{io, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tiercert_types::{Aggregate, Epoch, ForceApproval, FullCertificate, Hash, Header, Height, View, Vote};
@@ -28,6 +28,8 @@ const SEGMENT_HEADER_BYTES: usize = 512;
 /// The last bytes of every header. A bit flip cannot zero them, whereas an incomplete write does.
 const END_MARKER: [u8; 2] = [0xA5; 2];
 const CHECKSUM_BYTES: usize = 4;
+/// A whole number of the words that [`count_zero_words`] counts.
+const CHECKED_PART_BYTES: usize = 16 << 10;
 
 fn compute_checksum(seed: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(seed);
@@ -189,13 +191,54 @@ pub fn count_zero_words(payload: &[u8]) -> u32 {
     payload.as_chunks::<8>().0.iter().map(|word| u32::from(*word == [0; 8])).sum()
 }
 
+/// Copies a payload, and checks each part while the processor's cache still holds it.
+struct PayloadWriter<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+    /// A multiple of [`CHECKED_PART_BYTES`], until the payload ends.
+    checked_length: usize,
+    hasher: crc32fast::Hasher,
+    zero_word_count: u32,
+}
+
+impl PayloadWriter<'_> {
+    fn check_written_bytes(&mut self) {
+        let part = &self.buffer[std::mem::replace(&mut self.checked_length, self.length)..self.length];
+        self.hasher.update(part);
+        self.zero_word_count += count_zero_words(part);
+    }
+}
+
+impl io::Write for PayloadWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let part_end = self.checked_length + CHECKED_PART_BYTES;
+        let byte_count = bytes.len().min(part_end - self.length);
+        self.buffer[self.length..][..byte_count].copy_from_slice(&bytes[..byte_count]);
+        self.length += byte_count;
+        if self.length == part_end {
+            self.check_written_bytes();
+        }
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl FrameHeader {
-    pub fn new(entry: Entry, payload: &[u8], synced_offset: u32) -> Self {
+    /// Fills `buffer` with `payload` and then with zeros, and returns the header of that frame. Panics if it is too short.
+    pub fn write_payload(entry: Entry, payload: &impl BorshSerialize, buffer: &mut [u8], synced_offset: u32) -> Self {
+        let mut writer =
+            PayloadWriter { buffer, length: 0, checked_length: 0, hasher: Default::default(), zero_word_count: 0 };
+        payload.serialize(&mut writer).expect("writing into memory cannot fail");
+        writer.check_written_bytes();
+        writer.buffer[writer.length..].fill(0);
         Self {
             synced_offset,
-            payload_length: payload.len() as u32,
-            payload_checksum: crc32fast::hash(payload),
-            zero_word_count: count_zero_words(payload),
+            payload_length: writer.length as u32,
+            payload_checksum: writer.hasher.finalize(),
+            zero_word_count: writer.zero_word_count,
             entry,
         }
     }
@@ -247,5 +290,24 @@ impl Extent {
         }
         let payload = file.read_at(self.offset.into(), self.length as usize)?;
         Ok(Some(payload).filter(|payload| crc32fast::hash(payload) == self.checksum))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn header_describes_a_payload_of_several_parts() {
+        let bytes = Vec::from_iter((0..3 * CHECKED_PART_BYTES + 5).map(|offset| u8::from(offset % 29 == 0)));
+        let payload = (7_u8, &bytes, 0_u64, &bytes);
+        let encoded = borsh::to_vec(&payload).unwrap();
+        let mut buffer = vec![0xff; encoded.len() + 3];
+        let header = FrameHeader::write_payload(Entry::FinalBody, &payload, &mut buffer, 0);
+        assert_eq!(buffer, [&encoded[..], &[0; 3]].concat());
+        assert_eq!(
+            (header.payload_length as usize, header.payload_checksum, header.zero_word_count),
+            (encoded.len(), crc32fast::hash(&encoded), count_zero_words(&encoded))
+        );
     }
 }
