@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
     Eq,
     PartialOrd,
     Ord,
-    Hash,
     BorshSerialize,
     BorshDeserialize,
     Serialize,
@@ -43,6 +42,16 @@ impl Hash {
         messages: impl Iterator<Item = [&'a [u8]; N]>,
     ) -> Vec<Self> {
         tiercert_sha256::hash_messages(messages).into_iter().map(Self).collect()
+    }
+}
+
+impl<const N: usize> std::hash::Hash for ByteArray<N> {
+    /// Hashers inline integers, whereas a slice costs them a call and its length.
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        let (words, remainder) = self.0.as_chunks();
+        words.iter().for_each(|word| hasher.write_u128(u128::from_le_bytes(*word)));
+        remainder.iter().for_each(|&byte| hasher.write_u8(byte));
     }
 }
 
