@@ -156,7 +156,7 @@ impl ForceContext<'_> {
                 ..Commitments::new(BlockKind::Last { next_epoch_hash }, &data)
             };
             let metadata = Metadata::for_genesis(config.validator_count).encode(&commitments);
-            Arc::new(Block::seal_with_ids(header, metadata, [], &data))
+            Arc::new(Block::seal_runs(header, metadata, &[], &data))
         });
         if let Some(block) =
             new_block.as_ref().filter(|block| block.body.len() > config.parameters.max_block_bytes)

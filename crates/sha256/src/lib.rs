@@ -56,7 +56,10 @@ fn hash_with<'a, const PART_COUNT: usize>(
         // The number of blocks and the index, as one integer.
         keys.clear();
         keys.extend(
-            window.iter().enumerate().map(|(index, parts)| padding::count_blocks(parts) * WINDOW_LENGTH + index),
+            window
+                .iter()
+                .enumerate()
+                .map(|(index, parts)| padding::count_blocks(parts) * WINDOW_LENGTH + index),
         );
         keys.sort_unstable();
         let first_index = digests.len();
@@ -100,7 +103,11 @@ mod tests {
                 assert_eq!(hash_messages(messages.iter().copied()), expected, "{description}");
                 #[cfg(target_arch = "x86_64")]
                 for pair_hasher in [sha_extensions::PairHasher::detect(), None] {
-                    assert_eq!(hash_with(messages.iter().copied(), None, pair_hasher), expected, "{description}");
+                    assert_eq!(
+                        hash_with(messages.iter().copied(), None, pair_hasher),
+                        expected,
+                        "{description}"
+                    );
                 }
             }
         }

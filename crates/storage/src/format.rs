@@ -228,9 +228,19 @@ impl io::Write for PayloadWriter<'_> {
 
 impl FrameHeader {
     /// Fills `buffer` with `payload` and then with zeros, and returns the header of that frame. Panics if it is too short.
-    pub fn write_payload(entry: Entry, payload: &impl BorshSerialize, buffer: &mut [u8], synced_offset: u32) -> Self {
-        let mut writer =
-            PayloadWriter { buffer, length: 0, checked_length: 0, hasher: Default::default(), zero_word_count: 0 };
+    pub fn write_payload(
+        entry: Entry,
+        payload: &impl BorshSerialize,
+        buffer: &mut [u8],
+        synced_offset: u32,
+    ) -> Self {
+        let mut writer = PayloadWriter {
+            buffer,
+            length: 0,
+            checked_length: 0,
+            hasher: Default::default(),
+            zero_word_count: 0,
+        };
         payload.serialize(&mut writer).expect("writing into memory cannot fail");
         writer.check_written_bytes();
         writer.buffer[writer.length..].fill(0);

@@ -3,12 +3,12 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Commitments, Epoch, Hash, Height, MAX_PAYLOAD_BYTES, Slot, Transaction, ValidatorIndex, View,
-    merkle::UpperTree, transaction::encode_id_message,
+    Commitments, EntryRun, Epoch, Hash, Height, Slot, Transaction, ValidatorIndex, View,
+    entry_list::take_entry, merkle::UpperTree, transaction::encode_id_message,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -99,29 +99,14 @@ pub struct Block {
 /// Precedes the system data of a body. No transaction can have this header, so the entries end before it.
 const SYSTEM_DATA_MARKER: [u8; 12] = [0xff; 12];
 
-fn encode_body(transactions: &[&Transaction], system_data: &[u8]) -> Bytes {
-    let entries_length: usize = transactions.iter().map(|entry| entry.get_encoded_size()).sum();
-    let mut body = Vec::with_capacity(entries_length + SYSTEM_DATA_MARKER.len() + system_data.len());
+fn encode_body(transactions: &[&Transaction]) -> Bytes {
+    let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
     for transaction in transactions {
         body.put_u64(transaction.expires_at_ms);
         body.put_u32(transaction.payload.len() as u32);
         body.put_slice(&transaction.payload);
     }
-    if !system_data.is_empty() {
-        body.put_slice(&SYSTEM_DATA_MARKER);
-        body.put_slice(system_data);
-    }
     body.into()
-}
-
-/// Splits the first transaction off `body`, as its payload and its big-endian `expires_at_ms`. An error leaves `body`
-/// unchanged.
-fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 8])> {
-    let (expiry, mut remaining) = body.split_first_chunk()?;
-    let length = remaining.try_get_u32().ok().filter(|&length| length as usize <= MAX_PAYLOAD_BYTES)?;
-    let payload = remaining.split_off(..length as usize)?;
-    *body = remaining;
-    Some((payload, expiry))
 }
 
 /// [`PartialBody::append`] hashes once this many bytes are new: enough to fill the vector lanes, and still in the cache.
@@ -219,32 +204,38 @@ impl Block {
         metadata: Bytes,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Self {
-        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions), &[]), Entries::default());
+        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions)), Entries::default());
         entries.scan_body(&body);
-        Self::seal_body(header, metadata, body, entries)
+        Self::seal_body(header, metadata, body, UpperTree::new(&entries.ids), entries)
     }
 
-    /// As [`Block::seal`], for a caller that has computed the id of each transaction. `metadata` must commit to
-    /// `system_data`.
-    pub fn seal_with_ids<'a>(
-        header: Header,
+    /// As [`Block::seal`], for the concatenation of `runs`. `metadata` must commit to `system_data`.
+    pub fn seal_runs(header: Header, metadata: Bytes, runs: &[EntryRun], system_data: &[u8]) -> Self {
+        let length = runs.iter().map(|run| run.bytes.len()).sum();
+        let mut body = Vec::with_capacity(length + SYSTEM_DATA_MARKER.len() + system_data.len());
+        runs.iter().for_each(|run| body.extend_from_slice(run.bytes));
+        if !system_data.is_empty() {
+            body.put_slice(&SYSTEM_DATA_MARKER);
+            body.put_slice(system_data);
+        }
+        let leaves = Vec::from_iter(runs.iter().map(|run| run.leaves)).concat();
+        let entries = Entries {
+            length,
+            ids: Vec::from_iter(runs.iter().map(|run| run.ids)).concat(),
+            expiries_ms: Vec::from_iter(runs.iter().map(|run| run.expiries_ms)).concat(),
+        };
+        Self::seal_body(header, metadata, body.into(), UpperTree::from_leaves(leaves), entries)
+    }
+
+    fn seal_body(
+        mut header: Header,
         metadata: Bytes,
-        transactions: impl IntoIterator<Item = (Hash, &'a Transaction)>,
-        system_data: &[u8],
+        body: Bytes,
+        upper_tree: UpperTree,
+        entries: Entries,
     ) -> Self {
-        let (ids, transactions): (Vec<_>, Vec<_>) = transactions.into_iter().unzip();
-        debug_assert!(transactions.iter().map(|entry| entry.compute_id()).eq(ids.iter().copied()));
-        let expiries_ms = transactions.iter().map(|entry| entry.expires_at_ms).collect();
-        let body = encode_body(&transactions, system_data);
-        let length = transactions.iter().map(|entry| entry.get_encoded_size()).sum();
-        let entries = Entries { length, ids, expiries_ms };
-        Self::seal_body(header, metadata, body, entries)
-    }
-
-    fn seal_body(mut header: Header, metadata: Bytes, body: Bytes, entries: Entries) -> Self {
         let Entries { length: entries_length, ids: transaction_ids, expiries_ms } = entries;
         header.transaction_count = transaction_ids.len() as u32;
-        let upper_tree = UpperTree::new(&transaction_ids);
         header.transactions_root = upper_tree.get_root();
         let commitments;
         (commitments, header.metadata_hash) = Commitments::decode_metadata(&metadata, header.get_epoch())
@@ -310,7 +301,7 @@ impl Block {
 
     /// The inverse of [`Block::decode_transactions`].
     pub fn encode_transactions(transactions: &[Transaction]) -> Bytes {
-        encode_body(&Vec::from_iter(transactions), &[])
+        encode_body(&Vec::from_iter(transactions))
     }
 
     /// Iterates over a run of whole entries of a body.
@@ -346,6 +337,7 @@ impl std::fmt::Debug for Block {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{EntryList, MAX_PAYLOAD_BYTES};
 
     /// The recursive definition of RFC 6962, one hash at a time.
     fn compute_expected_root(ids: &[Hash]) -> Hash {
@@ -378,16 +370,33 @@ mod tests {
         }
     }
 
+    #[test]
+    fn runs_of_a_list_yield_the_same_block_as_their_transactions() {
+        let transactions = Vec::from_iter(
+            (0..300)
+                .map(|length| Transaction { payload: vec![7; length].into(), expires_at_ms: length as u64 }),
+        );
+        let encoded = Block::encode_transactions(&transactions);
+        let list = EntryList::decode(encoded.slice(..encoded.len() - 1));
+        assert_eq!(Vec::from_iter((0..299).map(|index| list.get_transaction(index))), transactions[..299]);
+        assert_eq!(list.as_run().get_encoded_size(), encoded.len() - transactions[299].get_encoded_size());
+        assert!(
+            [(0, 300), (300, 300), (2, 1)].iter().all(|&(start, end)| list.get_run(start..end).is_none())
+        );
+
+        let ranges = [200..299, 5..5, 0..3];
+        let runs = ranges.clone().map(|range| list.get_run(range).unwrap());
+        let selected = ranges.into_iter().flat_map(|range| &transactions[range]);
+        let expected = Block::seal(Header::default(), Bytes::new(), selected);
+        assert_eq!(Block::seal_runs(Header::default(), Bytes::new(), &runs, &[]), expected);
+    }
+
     fn seal_last_block(system_data: &[u8]) -> Block {
         let transaction = Transaction { payload: vec![7; 20].into(), expires_at_ms: 9 };
         let kind = crate::BlockKind::Last { next_epoch_hash: Hash::compute(&[b"next"]) };
         let metadata = Commitments::new(kind, system_data).encode_metadata(&());
-        Block::seal_with_ids(
-            Header::default(),
-            metadata,
-            [(transaction.compute_id(), &transaction)],
-            system_data,
-        )
+        let list = EntryList::decode(Block::encode_transactions(&[transaction]));
+        Block::seal_runs(Header::default(), metadata, &[list.as_run()], system_data)
     }
 
     #[test]

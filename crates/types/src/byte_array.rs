@@ -7,16 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// `N` bytes. Parsing accepts upper case and a `0x` prefix.
 #[derive(
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct ByteArray<const N: usize>(#[serde(with = "const_hex::serde::no_prefix")] pub [u8; N]);
 

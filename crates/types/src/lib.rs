@@ -14,6 +14,7 @@ mod chain_id;
 mod commitments;
 pub mod development;
 mod drain;
+mod entry_list;
 mod epoch;
 mod forced_handover;
 mod genesis;
@@ -48,6 +49,7 @@ pub use commitments::{
     compute_metadata_hash,
 };
 pub use drain::{DrainError, DrainState};
+pub use entry_list::{EntryList, EntryRun};
 pub use epoch::{
     EncryptionKey, EpochInfo, EpochProof, EpochStart, FIRST_PROTOCOL_VERSION, HandoverEvidence, Member,
     PeerId,

@@ -10,6 +10,10 @@ fn encode_children<'a>(left: &'a Hash, right: &'a Hash) -> [&'a [u8]; 3] {
     [&[1], &left.0, &right.0]
 }
 
+pub(crate) fn compute_leaves(ids: &[Hash]) -> Vec<Hash> {
+    Hash::compute_all(ids.iter().map(encode_leaf))
+}
+
 /// Hashes adjacent pairs. An unpaired last node moves up unchanged, which yields the tree of RFC 6962.
 fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
     let (pairs, unpaired) = level.as_chunks();
@@ -26,7 +30,11 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(ids: &[Hash]) -> Self {
-        let mut levels: Vec<Vec<Hash>> = vec![Hash::compute_all(ids.iter().map(encode_leaf))];
+        Self::from_leaves(compute_leaves(ids))
+    }
+
+    fn from_leaves(leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             levels.push(compute_parent_level(level));
         }
@@ -52,7 +60,12 @@ const SUBTREE_LEAF_COUNT: usize = 16;
 
 impl UpperTree {
     pub fn new(ids: &[Hash]) -> Self {
-        let mut tree = Tree::new(ids);
+        Self::from_leaves(compute_leaves(ids))
+    }
+
+    /// `leaves` are the result of [`compute_leaves`].
+    pub fn from_leaves(leaves: Vec<Hash>) -> Self {
+        let mut tree = Tree::from_leaves(leaves);
         tree.levels.drain(..(SUBTREE_LEAF_COUNT.ilog2() as usize).min(tree.levels.len() - 1));
         Self(tree)
     }

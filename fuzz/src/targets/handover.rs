@@ -23,7 +23,7 @@ impl HandoverTarget {
 
     fn check_system_data(&self, input: &[u8]) -> bool {
         let metadata = Commitments::new(BlockKind::Regular, input).encode_metadata(&());
-        let block = Block::seal_with_ids(Header::default(), metadata, [], input);
+        let block = Block::seal_runs(Header::default(), metadata, &[], input);
         let Some(data) = ForceData::decode(&block) else { return false };
         let current = self.chain.get_epoch_info();
         let next = data.build_next_epoch(&current);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use tiercert_types::{Block, Hash, Header, PartialBody, Transaction, ValidatorIndex};
+use tiercert_types::{Block, EntryList, EntryRun, Hash, Header, PartialBody, ValidatorIndex};
 
 use super::{
     pulls::{Pulls, SpreadHistory},
@@ -462,26 +462,18 @@ impl Assembly {
         self.cut_progress_at_us = progress_at_us;
     }
 
-    /// Builds the block from the `transactions` that the awaited cut names, and returns whether it matches the header. A
+    /// Builds the block from the `runs` that the awaited cut names, and returns whether it matches the header. A
     /// mismatch blames nobody, since a source may have signed two batches.
-    pub fn resolve_cut<'a>(
-        &mut self,
-        transactions: impl Iterator<Item = (Hash, &'a Transaction)>,
-        context: &Context,
-    ) -> bool {
+    pub fn resolve_cut(&mut self, runs: &[EntryRun], context: &Context) -> bool {
         let Some(Cut { inline_entries, system_data, .. }) = self.awaited_cut.take() else { return false };
-        let inline = Vec::from_iter(Block::decode_transactions(&inline_entries));
-        // The closure shortens the lifetime of the references to that of `inline`.
-        let transactions = transactions
-            .map(|(id, transaction)| -> (Hash, &Transaction) { (id, transaction) })
-            .chain(inline.iter().map(|transaction| (transaction.compute_id(), transaction)));
+        let inline = EntryList::decode(inline_entries);
+        let runs = [runs, &[inline.as_run()]].concat();
+        let entries_length: usize = runs.iter().map(EntryRun::get_encoded_size).sum();
+        if entries_length + system_data.len() > context.config.parameters.max_block_bytes {
+            return false;
+        }
         let VerifiedProposal { header, metadata, .. } = &*self.proposal;
-        let mut body_bytes = system_data.len();
-        let fitting = transactions.take_while(|(_, transaction)| {
-            body_bytes += transaction.get_encoded_size();
-            body_bytes <= context.config.parameters.max_block_bytes
-        });
-        let block = Block::seal_with_ids(header.clone(), metadata.clone(), fitting, &system_data);
+        let block = Block::seal_runs(header.clone(), metadata.clone(), &runs, &system_data);
         let system_hash = (!system_data.is_empty()).then(|| Hash::compute(&[&system_data]));
         if block.header == *header && block.commitments.system_hash == system_hash {
             self.block = Some(Arc::new(block));

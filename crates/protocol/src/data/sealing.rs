@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tiercert_consensus::{MAX_PENDING_DEPTH, ProposalPermit};
 use tiercert_dkg::MAX_CHUNK_BYTES;
-use tiercert_types::{Block, BlockKind, Commitments, Hash, Header};
+use tiercert_types::{Block, BlockKind, Commitments, EntryList, Hash, Header};
 
 use super::{
     lanes::Selection,
@@ -71,10 +71,8 @@ pub fn seal_block(
                 context,
             );
         }
-        let count_bytes =
-            || selected.entries.iter().map(|(_, transaction)| transaction.get_encoded_size()).sum();
         if reserved_bytes > 0
-            && let free_bytes = limit.min(max_bytes.saturating_sub(count_bytes()))
+            && let free_bytes = limit.min(max_bytes.saturating_sub(selected.encoded_size))
             && free_bytes > reserved_bytes + MAX_CHUNK_BYTES
         {
             chunks = select_chunks(free_bytes);
@@ -85,14 +83,12 @@ pub fn seal_block(
         application: proposed.counters,
         ..Commitments::new(kind, &chunks)
     };
-    let Selection { entries, parts } = selected;
-    let cut = (!parts.is_empty()).then(|| {
-        let named_count: usize = parts.iter().map(|part| part.indices.len()).sum();
-        let inline =
-            Vec::from_iter(entries[named_count..].iter().map(|(_, transaction)| (*transaction).clone()));
-        Cut { parts, inline_entries: Block::encode_transactions(&inline), system_data: Bytes::new() }
-    });
-    let block = Block::seal_with_ids(header, metadata.encode(&commitments), entries, &chunks);
-    let cut = cut.map(|cut| Cut { system_data: block.get_system_data(), ..cut });
+    let Selection { runs, parts, inline, .. } = selected;
+    let inline_entries = Block::encode_transactions(&inline);
+    let inline = EntryList::decode(inline_entries.clone());
+    let runs = [&runs[..], &[inline.as_run()]].concat();
+    let block = Block::seal_runs(header, metadata.encode(&commitments), &runs, &chunks);
+    let cut =
+        (!parts.is_empty()).then(|| Cut { parts, inline_entries, system_data: block.get_system_data() });
     SealedBlock { block, cut, evidence, execution_certificates: proposed.certificates }
 }

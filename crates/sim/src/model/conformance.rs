@@ -97,7 +97,7 @@ static BLOCKS: std::sync::LazyLock<BTreeMap<Chain, Arc<Block>>> = std::sync::Laz
 
 fn seal_block(header: Header, kind: BlockKind, system_data: &[u8]) -> Arc<Block> {
     let metadata = consensus::Metadata::for_genesis(4).encode(&Commitments::new(kind, system_data));
-    Arc::new(Block::seal_with_ids(header, metadata, [], system_data))
+    Arc::new(Block::seal_runs(header, metadata, &[], system_data))
 }
 
 /// Returns the last block from which `block` descends, if it is a closing block.

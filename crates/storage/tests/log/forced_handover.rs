@@ -23,7 +23,7 @@ fn build_handover(nonce: Hash) -> [Record; 2] {
     let report = ForceReport { nonce, ..ForceReport::default() };
     let data = ForceData::new(&[report], &start.info).encode();
     let metadata = Commitments::new(BlockKind::Regular, &data).encode_metadata(&());
-    let block = Arc::new(Block::seal_with_ids(stored.block.header.clone(), metadata, [], &data));
+    let block = Arc::new(Block::seal_runs(stored.block.header.clone(), metadata, &[], &data));
     [Record::Final(FinalBlock { block, ..stored }), Record::EpochStart(start)]
 }
 

@@ -97,8 +97,8 @@ impl Cuts {
             return;
         };
         let (parts, view, proposer) = (cut.parts.clone(), header.get_view(), header.get_proposer());
-        if let Some(transactions) = store.resolve_parts(&parts) {
-            if !assembly.resolve_cut(transactions, context) {
+        if let Some(runs) = store.resolve_parts(&parts) {
+            if !assembly.resolve_cut(&runs, context) {
                 self.query_batches(parts.iter(), proposer, context, outbox);
             }
             // The next pass gives the chain a block that is already proven.
@@ -108,7 +108,7 @@ impl Cuts {
         let (missing, start_us) =
             (parts.iter().filter(|part| store.resolve_part(part).is_none()), assembly.get_start_us());
         let is_incomplete =
-            |part: &CutPart| store.get_batch(part.id).is_some_and(|batch| batch.entries.is_none());
+            |part: &CutPart| store.get_batch(part.id).is_some_and(|batch| batch.payload.is_none());
         let batches = parts.iter().filter_map(|part| store.get_batch(part.id));
         assembly.record_cut_progress(batches.map(|batch| batch.progress_at_us).max().unwrap_or(0));
         self.is_behind |= missing.clone().any(|part| is_signed(part, store) && is_incomplete(part))

@@ -31,7 +31,7 @@ mod window;
 use std::collections::BTreeSet;
 
 use tiercert_consensus::is_includable;
-use tiercert_types::{Block, ValidatorIndex};
+use tiercert_types::{Block, Transaction, ValidatorIndex};
 
 pub use self::selection::Selection;
 use self::{
@@ -174,40 +174,31 @@ impl Lanes {
     ) -> Selection<'_> {
         let (config, topology) = (&context.config, &context.config.topology);
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
-        let is_eligible = |Candidate { id, entry, .. }: &Candidate| {
-            is_includable(entry.transaction.expires_at_ms, slot_time_ms)
-                && entry.transaction.get_encoded_size() <= config.parameters.max_block_bytes
+        let is_eligible = |&Candidate { id, expires_at_ms, encoded_size, .. }: &Candidate| {
+            is_includable(expires_at_ms, slot_time_ms)
+                && encoded_size <= config.parameters.max_block_bytes
                 && !pending_ids.contains(id)
-                && index.get_height(id, entry.transaction.expires_at_ms).is_none()
+                && index.get_height(id, expires_at_ms).is_none()
         };
+        let streams = Vec::from_iter(self.inbox.iter_streams().map(|(weight, entries)| {
+            (weight, Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction)), entries)
+        }));
         let mut feeds = Vec::new();
         for (source, lane) in self.store.iter_lanes() {
             if self.store.has_equivocated(source) || self.cuts.is_excluded(source, context) {
                 continue;
             }
-            let candidates = lane.iter_available(context).flat_map(|batch| {
-                let (first_index, entries) = batch.get_open_entries();
-                let entries = (first_index as u32..).zip(entries);
-                entries.map(move |(index, (id, entry))| Candidate {
-                    id: *id,
-                    entry,
-                    position: Some((batch, index)),
-                })
-            });
+            let candidates = lane.iter_available(context).flat_map(Candidate::iter_open);
             let weight = topology.get_mean_region_size();
             feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
         }
-        for (weight, entries) in self.inbox.iter_streams() {
-            let candidates = entries.iter().map(|entry| Candidate {
-                id: entry.transaction.compute_id(),
-                entry,
-                position: None,
-            });
-            feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
+        for (weight, ids, entries) in &streams {
+            let candidates = ids.iter().zip(*entries).map(|(id, entry)| Candidate::from_offer(id, entry));
+            feeds.push(Feed { weight: *weight, candidates: candidates.filter(is_eligible).collect() });
         }
         let (max_inline_bytes, max_work) =
             (self.get_max_inline_bytes(context), limit_work(max_work, context));
-        select_transactions(feeds, BlockLimits { max_bytes, max_inline_bytes, max_work })
+        select_transactions(feeds, BlockLimits { max_bytes, max_inline_bytes, max_work }, &self.store)
     }
 
     /// A validator whose syncs are too slow replaces no other in a quorum, unless smaller blocks would shorten them.

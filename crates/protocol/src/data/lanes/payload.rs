@@ -2,9 +2,9 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tiercert_types::{Block, Hash, Transaction};
+use tiercert_types::{Block, EntryList};
 
-use crate::message::LaneEntry;
+use crate::{execution::Work, message::LaneEntry};
 
 pub fn encode_payload(entries: Vec<LaneEntry>) -> Bytes {
     let has_gas = entries.iter().any(|entry| entry.gas > 0);
@@ -15,16 +15,41 @@ pub fn encode_payload(entries: Vec<LaneEntry>) -> Bytes {
     payload.into()
 }
 
-/// Returns each entry with its id. All validators ignore the same malformed end.
-pub fn decode_payload(payload: &Bytes) -> Vec<(Hash, LaneEntry)> {
-    let mut remaining = &payload[..];
-    let Ok(gas_amounts) = Vec::<u64>::deserialize(&mut remaining) else { return Vec::new() };
-    let encoded = payload.slice(payload.len() - remaining.len()..);
-    let entries =
-        Block::decode_transactions(&encoded).zip(gas_amounts.into_iter().chain(std::iter::repeat(0)));
-    let entries = Vec::from_iter(entries.map(|(transaction, gas)| LaneEntry { transaction, gas }));
-    Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction))
-        .into_iter()
-        .zip(entries)
-        .collect()
+pub struct Payload {
+    pub entries: EntryList,
+    /// Empty if no transaction has gas.
+    gas_amounts: Vec<u64>,
+}
+
+impl Payload {
+    /// All validators ignore the same malformed end.
+    pub fn decode(bytes: &Bytes) -> Self {
+        let mut remaining = &bytes[..];
+        let Ok(mut gas_amounts) = Vec::<u64>::deserialize(&mut remaining) else {
+            return Self { entries: EntryList::decode(Bytes::new()), gas_amounts: Vec::new() };
+        };
+        let entries = EntryList::decode(bytes.slice(bytes.len() - remaining.len()..));
+        gas_amounts.truncate(entries.get_ids().len());
+        Self { entries, gas_amounts }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.entries.get_ids().len()
+    }
+
+    pub fn get_gas(&self, index: usize) -> u64 {
+        self.gas_amounts.get(index).copied().unwrap_or(0)
+    }
+
+    pub fn get_entry(&self, index: usize) -> LaneEntry {
+        LaneEntry { transaction: self.entries.get_transaction(index), gas: self.get_gas(index) }
+    }
+
+    /// The work of the entries from `first_index` on.
+    pub fn sum_work(&self, first_index: usize) -> Work {
+        Work {
+            transaction_count: (self.get_length() - first_index) as u64,
+            gas: self.gas_amounts.iter().skip(first_index).copied().fold(0, u64::saturating_add),
+        }
+    }
 }

@@ -9,9 +9,9 @@ use std::{
     collections::{BinaryHeap, HashSet},
 };
 
-use tiercert_types::{Hash, IdHasher, Transaction};
+use tiercert_types::{EntryRun, Hash, IdHasher, Transaction};
 
-use super::store::Batch;
+use super::store::{Batch, Store};
 use crate::{
     chain::Chain,
     execution::Work,
@@ -45,19 +45,48 @@ impl<'a> PendingIds<'a> {
     }
 }
 
-/// The transactions of a block, each with its id.
+/// The transactions of a block.
 #[derive(Default)]
 pub struct Selection<'a> {
-    pub entries: Vec<(Hash, &'a Transaction)>,
-    /// The positions of the first ones in the batches.
+    /// The first ones, and their positions in the batches.
+    pub runs: Vec<EntryRun<'a>>,
     pub parts: Vec<CutPart>,
+    pub inline: Vec<Transaction>,
+    pub encoded_size: usize,
 }
 
 pub struct Candidate<'a> {
-    pub id: Hash,
-    pub entry: &'a LaneEntry,
-    /// Its batch and its index there, unless it was offered.
-    pub position: Option<(&'a Batch, u32)>,
+    pub id: &'a Hash,
+    pub expires_at_ms: u64,
+    pub encoded_size: usize,
+    pub gas: u64,
+    origin: Origin<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Origin<'a> {
+    /// With the index in that batch.
+    Batch(&'a Batch, u32),
+    Offer(&'a Transaction),
+}
+
+impl<'a> Candidate<'a> {
+    pub fn from_offer(id: &'a Hash, LaneEntry { transaction, gas }: &'a LaneEntry) -> Self {
+        let (expires_at_ms, encoded_size) = (transaction.expires_at_ms, transaction.get_encoded_size());
+        Self { id, expires_at_ms, encoded_size, gas: *gas, origin: Origin::Offer(transaction) }
+    }
+
+    pub fn iter_open(batch: &'a Batch) -> impl Iterator<Item = Self> {
+        batch.get_open_entries().into_iter().flat_map(move |(payload, indices)| {
+            indices.map(move |index| Self {
+                id: &payload.entries.get_ids()[index],
+                expires_at_ms: payload.entries.get_expiries_ms()[index],
+                encoded_size: payload.entries.get_encoded_size(index),
+                gas: payload.get_gas(index),
+                origin: Origin::Batch(batch, index as u32),
+            })
+        })
+    }
 }
 
 /// The eligible transactions of one lane or offer, in their order.
@@ -84,10 +113,9 @@ struct Usage {
 impl Usage {
     /// Returns `None` if `candidate` does not fit.
     fn add_candidate(self, candidate: &Candidate, limits: BlockLimits) -> Option<Self> {
-        let (size, is_inline) =
-            (candidate.entry.transaction.get_encoded_size(), candidate.position.is_none());
+        let (size, is_inline) = (candidate.encoded_size, matches!(candidate.origin, Origin::Offer(_)));
         // Validators may differ in their limits.
-        let gas = candidate.entry.gas.min(limits.max_work.gas);
+        let gas = candidate.gas.min(limits.max_work.gas);
         let sum = Self {
             total_bytes: self.total_bytes + size,
             inline_bytes: self.inline_bytes + if is_inline { size } else { 0 },
@@ -119,7 +147,7 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
     let (mut feed_usages, mut counts) = (vec![Usage::default(); feeds.len()], vec![0; feeds.len()]);
     let get_key = |index: usize, count: usize, feed_usage: Usage| {
         let share = feed_usage.compute_dominant_share(limits) / feeds[index].weight as u128;
-        Some(Reverse((share, feeds[index].candidates.get(count)?.entry.transaction.expires_at_ms, index)))
+        Some(Reverse((share, feeds[index].candidates.get(count)?.expires_at_ms, index)))
     };
     let mut keys = BinaryHeap::from_iter((0..feeds.len()).filter_map(|index| get_key(index, 0, usage)));
     while let Some(Reverse((.., index))) = keys.pop() {
@@ -137,7 +165,7 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
 }
 
 /// The lanes must precede the offers in `feeds`.
-pub fn select_transactions<'a>(mut feeds: Vec<Feed<'a>>, limits: BlockLimits) -> Selection<'a> {
+pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store: &'a Store) -> Selection<'a> {
     let mut candidates = feeds.iter().flat_map(|feed| &feed.candidates);
     if candidates
         .try_fold(Usage::default(), |usage, candidate| usage.add_candidate(candidate, limits))
@@ -147,8 +175,7 @@ pub fn select_transactions<'a>(mut feeds: Vec<Feed<'a>>, limits: BlockLimits) ->
     }
     let count = feeds.iter().map(|feed| feed.candidates.len()).sum();
     let mut selected_ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
-    let (mut entries, mut parts, mut usage) =
-        (Vec::with_capacity(count), Vec::<CutPart>::new(), Usage::default());
+    let (mut inline, mut parts, mut usage) = (Vec::new(), Vec::<CutPart>::new(), Usage::default());
     let limits = BlockLimits { max_inline_bytes: usize::MAX, ..limits };
     for candidate in feeds.iter().flat_map(|feed| &feed.candidates) {
         if !selected_ids.insert(candidate.id) {
@@ -156,20 +183,23 @@ pub fn select_transactions<'a>(mut feeds: Vec<Feed<'a>>, limits: BlockLimits) ->
         }
         // Two feeds may claim different gas for one transaction.
         let Some(sum) = usage.add_candidate(candidate, limits) else { break };
-        if let Some((batch, index)) = candidate.position {
-            let (id, is_full) = (batch.signed.header.id, parts.len() == Cut::MAX_PART_COUNT);
-            match parts.last_mut() {
-                Some(last) if (last.id, last.indices.end) == (id, index) => last.indices.end += 1,
-                _ if is_full => break,
-                _ => parts.push(CutPart {
-                    id,
-                    fingerprint: batch.signed.get_fingerprint(),
-                    indices: index..index + 1,
-                }),
+        match candidate.origin {
+            Origin::Offer(transaction) => inline.push(transaction.clone()),
+            Origin::Batch(batch, index) => {
+                let (id, is_full) = (batch.signed.header.id, parts.len() == Cut::MAX_PART_COUNT);
+                match parts.last_mut() {
+                    Some(last) if (last.id, last.indices.end) == (id, index) => last.indices.end += 1,
+                    _ if is_full => break,
+                    _ => parts.push(CutPart {
+                        id,
+                        fingerprint: batch.signed.get_fingerprint(),
+                        indices: index..index + 1,
+                    }),
+                }
             }
         }
         usage = sum;
-        entries.push((candidate.id, &candidate.entry.transaction));
     }
-    Selection { entries, parts }
+    let runs = store.resolve_parts(&parts).expect("the candidates are from complete batches of store");
+    Selection { runs, parts, inline, encoded_size: usage.total_bytes }
 }

@@ -180,7 +180,7 @@ impl Source {
         let unbatched = std::mem::take(&mut self.ordered);
         (self.ordered_bytes, self.ordered_work, self.closing) = Default::default();
         for entry in store.get_lane(context.config.index).into_iter().flat_map(Lane::iter_open_entries) {
-            self.append_entry(entry.clone(), true);
+            self.append_entry(entry, true);
         }
         unbatched.into_iter().for_each(|ordered| self.append_entry(ordered.entry, false));
     }

@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
-use tiercert_types::{Block, Hash, MAX_BLOCK_EXPIRY_MS, Transaction, ValidatorIndex};
+use tiercert_types::{Block, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex};
 
-use super::{
-    payload::decode_payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US,
-};
+use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
 use crate::{
     chain::Chain,
     data::{assembly::Assembly, pulls::SpreadHistory, recent_bytes::RecentBytes, sources::CANDIDATE_COUNT},
@@ -39,8 +38,8 @@ const EQUIVOCATION_US: u64 = 10 * FAILURE_US;
 pub struct Batch {
     pub signed: Arc<SignedBatchHeader>,
     pub assembly: Assembly,
-    /// Each with its id. Set once the batch is complete.
-    pub entries: Option<Vec<(Hash, LaneEntry)>>,
+    /// Set once the batch is complete.
+    pub payload: Option<Payload>,
     /// This many of the first entries are final or expired.
     settled_count: usize,
     /// The monotonic times at which the incomplete batch last got any stripe, and one without a repair.
@@ -52,20 +51,52 @@ pub struct Batch {
 impl Batch {
     fn get_memory_bytes(&self) -> usize {
         self.signed.header.layout.body_bytes as usize
-            + ENTRY_OVERHEAD_BYTES * self.entries.as_ref().map_or(0, Vec::len)
+            + ENTRY_OVERHEAD_BYTES * self.payload.as_ref().map_or(0, Payload::get_length)
     }
 
     /// What its open entries take of a block, by their size or by their number.
     fn compute_block_bytes(&self, context: &Context) -> usize {
         let (config, body_bytes) = (&context.config, self.signed.header.layout.body_bytes as usize);
-        let (settled_count, open_count) = (self.settled_count, self.get_open_entries().1.len());
+        let (settled_count, open_count) =
+            (self.settled_count, self.get_open_entries().map_or(0, |(_, indices)| indices.len()));
         let open_bytes = body_bytes - body_bytes * settled_count / (settled_count + open_count).max(1);
         open_bytes.max(open_count * config.parameters.max_block_bytes / config.get_max_transaction_count())
     }
 
-    /// The index of the first open entry, and the entries from there on.
-    pub fn get_open_entries(&self) -> (usize, &[(Hash, LaneEntry)]) {
-        (self.settled_count, self.entries.as_ref().map_or(&[], |entries| &entries[self.settled_count..]))
+    /// The payload of a complete batch, and the indices of its open entries.
+    pub fn get_open_entries(&self) -> Option<(&Payload, Range<usize>)> {
+        self.payload.as_ref().map(|payload| (payload, self.settled_count..payload.get_length()))
+    }
+}
+
+/// Finds transactions in the latest final block and, failing that, in the index. A block holds runs of consecutive entries
+/// of each lane, so most need no lookup, which would miss the processor's cache.
+struct FinalIds<'a> {
+    block: &'a Block,
+    index: &'a TransactionIndex,
+    /// The position in `block` after the last match.
+    position: usize,
+    search_count: usize,
+}
+
+impl FinalIds<'_> {
+    /// Bounds the time that a block with shuffled transactions costs.
+    const MAX_SEARCH_COUNT: usize = 16;
+
+    fn contains(&mut self, id: &Hash, expires_at_ms: u64) -> bool {
+        let ids = &self.block.transaction_ids;
+        if ids.get(self.position) == Some(id) {
+            self.position += 1;
+            return true;
+        }
+        let height = self.index.get_height(id, expires_at_ms);
+        if height == Some(self.block.header.get_height()) && self.search_count < Self::MAX_SEARCH_COUNT {
+            self.search_count += 1;
+            let mut positions = (self.position..ids.len()).chain(0..self.position);
+            self.position =
+                positions.find(|&position| ids[position] == *id).map_or(0, |position| position + 1);
+        }
+        height.is_some()
     }
 }
 
@@ -95,8 +126,9 @@ impl Lane {
         self.batches.range(self.first_open..).map(|(_, batch)| batch)
     }
 
-    pub fn iter_open_entries(&self) -> impl Iterator<Item = &LaneEntry> {
-        self.iter_open_batches().flat_map(|batch| batch.get_open_entries().1).map(|(_, entry)| entry)
+    pub fn iter_open_entries(&self) -> impl Iterator<Item = LaneEntry> {
+        let batches = self.iter_open_batches().filter_map(Batch::get_open_entries);
+        batches.flat_map(|(payload, indices)| indices.map(|index| payload.get_entry(index)))
     }
 
     fn get_open_position(&self) -> (Sequence, usize) {
@@ -121,7 +153,8 @@ impl Lane {
     }
 
     pub fn sum_open_work(&self) -> Work {
-        self.iter_open_entries().map(|entry| Work { transaction_count: 1, gas: entry.gas }).sum()
+        let batches = self.iter_open_batches().filter_map(Batch::get_open_entries);
+        batches.map(|(payload, indices)| payload.sum_work(indices.start)).sum()
     }
 
     pub fn is_limited(&self, context: &Context) -> bool {
@@ -143,7 +176,7 @@ impl Lane {
         let (now_us, timeout_us) = (context.now.monotonic_us, 2 * context.timeouts.view_us);
         (self.first_open..Sequence::MAX).map_while(move |sequence| {
             self.batches.get(&sequence).filter(|batch| {
-                batch.entries.is_some()
+                batch.payload.is_some()
                     && (sequence > self.limited_tip
                         || sequence <= self.quorum_tip
                         || batch.progress_at_us + timeout_us <= now_us)
@@ -294,7 +327,7 @@ impl Store {
         let batch = Batch {
             signed,
             assembly,
-            entries: None,
+            payload: None,
             settled_count: 0,
             progress_at_us,
             regular_at_us,
@@ -361,17 +394,17 @@ impl Store {
             }
             for (&sequence, batch) in &mut lane.batches {
                 let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
-                if batch.entries.is_none() && assembly.is_complete() {
-                    batch.entries =
-                        assembly.restore_payload(context, outbox).map(|payload| decode_payload(&payload));
-                    completed.extend(batch.entries.is_some().then_some(id));
+                if batch.payload.is_none() && assembly.is_complete() {
+                    batch.payload =
+                        assembly.restore_payload(context, outbox).map(|bytes| Payload::decode(&bytes));
+                    completed.extend(batch.payload.is_some().then_some(id));
                     assembly.record_spread(&mut self.spreads);
                     self.repair_wait.record_sample(batch.progress_at_us - batch.regular_at_us, now_us);
                 }
                 assembly.poll_sending(context, outbox);
                 assembly.announce_body(context, outbox);
                 // A validator that lags fetches whole blocks, with which a repair would only compete.
-                if batch.entries.is_none()
+                if batch.payload.is_none()
                     && !is_lagging
                     && (sequence >= lane.first_open || named_ids.contains(&id))
                 {
@@ -396,7 +429,7 @@ impl Store {
             .lanes
             .values()
             .filter_map(|lane| lane.batches.get(&(lane.acknowledged_tip + 1).max(lane.first_open)));
-        next_batches.filter(|batch| batch.entries.is_some()).min_by_key(|batch| batch.progress_at_us)
+        next_batches.filter(|batch| batch.payload.is_some()).min_by_key(|batch| batch.progress_at_us)
     }
 
     pub fn mark_acknowledged(&mut self, id: BatchId) {
@@ -415,17 +448,18 @@ impl Store {
             (chain.read_transaction_index(), context.config.slots.get_time_ms(block.header.slot));
         let open_expiries_ms =
             slot_time_ms + 1..=slot_time_ms.max(context.now.wall_us / 1000) + MAX_BLOCK_EXPIRY_MS;
-        let is_settled = |(id, entry): &&(Hash, LaneEntry)| {
-            let expires_at_ms = entry.transaction.expires_at_ms;
-            !open_expiries_ms.contains(&expires_at_ms) || index.get_height(id, expires_at_ms).is_some()
-        };
+        let mut final_ids = FinalIds { block, index: &index, position: 0, search_count: 0 };
         for lane in self.lanes.values_mut() {
             let previous_position = lane.get_open_position();
-            while let Some(Batch { entries: Some(entries), settled_count, .. }) =
+            while let Some(Batch { payload: Some(payload), settled_count, .. }) =
                 lane.batches.get_mut(&lane.first_open)
             {
-                *settled_count += entries[*settled_count..].iter().take_while(is_settled).count();
-                if *settled_count < entries.len() {
+                let entries = payload.entries.get_ids().iter().zip(payload.entries.get_expiries_ms());
+                let settled = entries.skip(*settled_count).take_while(|&(id, &expires_at_ms)| {
+                    !open_expiries_ms.contains(&expires_at_ms) || final_ids.contains(id, expires_at_ms)
+                });
+                *settled_count += settled.count();
+                if *settled_count < payload.get_length() {
                     break;
                 }
                 lane.settle_below(lane.first_open + 1, context);
@@ -439,17 +473,13 @@ impl Store {
     }
 
     /// Returns `None` while the batch of `part` is incomplete, or is not the one that it names.
-    pub fn resolve_part(&self, part: &CutPart) -> Option<&[(Hash, LaneEntry)]> {
+    pub fn resolve_part(&self, part: &CutPart) -> Option<EntryRun<'_>> {
         let batch =
             self.get_batch(part.id).filter(|batch| batch.signed.get_fingerprint() == part.fingerprint)?;
-        batch.entries.as_ref()?.get(part.indices.start as usize..part.indices.end as usize)
+        batch.payload.as_ref()?.entries.get_run(part.indices.start as usize..part.indices.end as usize)
     }
 
-    pub fn resolve_parts<'a>(
-        &'a self,
-        parts: &[CutPart],
-    ) -> Option<impl Iterator<Item = (Hash, &'a Transaction)> + use<'a>> {
-        let slices = parts.iter().map(|part| self.resolve_part(part)).collect::<Option<Vec<_>>>()?;
-        Some(slices.into_iter().flatten().map(|(id, entry)| (*id, &entry.transaction)))
+    pub fn resolve_parts(&self, parts: &[CutPart]) -> Option<Vec<EntryRun<'_>>> {
+        parts.iter().map(|part| self.resolve_part(part)).collect()
     }
 }
