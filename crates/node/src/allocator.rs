@@ -8,8 +8,10 @@ use crate::ticker::Ticker;
 
 /// Freed buffers up to this size stay in the heap. Otherwise every block pays for page faults and for zeroing.
 const RETAINED_BUFFER_BYTES: i32 = 16 << 20;
-/// The resident memory beyond the live allocations that is kept for reuse.
+/// The resident memory beyond the live allocations that is kept for reuse: these bytes, and this fraction of the allocations.
+/// Under load the free memory is that of the last blocks and batches, and the next ones would fault it in again.
 const MAX_FREE_RESIDENT_BYTES: usize = 24 << 20;
+const FREE_RESIDENT_DIVISOR: usize = 4;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Sets the allocator's thresholds, and starts the `allocator` thread, which runs until the process exits.
@@ -17,7 +19,7 @@ pub fn configure_allocator() -> Result<()> {
     // SAFETY: `mallopt` only sets thresholds.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, RETAINED_BUFFER_BYTES);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, RETAINED_BUFFER_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * RETAINED_BUFFER_BYTES);
     }
     let release_periodically = || {
         let mut ticker = Ticker::new(CHECK_INTERVAL);
@@ -34,7 +36,8 @@ fn release_free_memory() {
     let resident_bytes = read_anonymous_resident_bytes().unwrap_or(0);
     // The first comparison spares a small process the walk over the free lists, which locks each arena.
     if resident_bytes > MAX_FREE_RESIDENT_BYTES
-        && resident_bytes > MAX_FREE_RESIDENT_BYTES + get_allocated_bytes()
+        && let allocated_bytes = get_allocated_bytes()
+        && resident_bytes > MAX_FREE_RESIDENT_BYTES + allocated_bytes + allocated_bytes / FREE_RESIDENT_DIVISOR
     {
         // SAFETY: `malloc_trim` is thread-safe, and releases only pages of free chunks.
         unsafe { libc::malloc_trim(0) };
