@@ -37,7 +37,8 @@ fn release_free_memory() {
     // The first comparison spares a small process the walk over the free lists, which locks each arena.
     if resident_bytes > MAX_FREE_RESIDENT_BYTES
         && let allocated_bytes = get_allocated_bytes()
-        && resident_bytes > MAX_FREE_RESIDENT_BYTES + allocated_bytes + allocated_bytes / FREE_RESIDENT_DIVISOR
+        && resident_bytes
+            > MAX_FREE_RESIDENT_BYTES + allocated_bytes + allocated_bytes / FREE_RESIDENT_DIVISOR
     {
         // SAFETY: `malloc_trim` is thread-safe, and releases only pages of free chunks.
         unsafe { libc::malloc_trim(0) };

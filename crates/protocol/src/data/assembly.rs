@@ -7,7 +7,7 @@ use tiercert_types::{Block, EntryList, EntryRun, Hash, Header, PartialBody, Vali
 
 use super::{
     pulls::{Pulls, SpreadHistory},
-    tree::Tree,
+    tree::{Route, Tree},
     upload::Upload,
 };
 use crate::{
@@ -38,6 +38,7 @@ pub struct Assembly {
     proposal: Arc<VerifiedProposal>,
     /// Set if the stripes are those of this batch. `proposal` then only describes their route, and is never sent.
     batch: Option<Arc<SignedBatchHeader>>,
+    route: Option<Arc<Route>>,
     /// The body of the proposal, until the batches that it names are complete.
     awaited_cut: Option<Cut>,
     /// The monotonic time of the last stripe of those batches.
@@ -61,6 +62,8 @@ pub struct Assembly {
     cell_announcers: Vec<ValidatorIndex>,
     /// Whether the dependents of this validator have been told of the body.
     is_announced: bool,
+    /// Whether this validator has found that it is no repairer of its cell.
+    is_plain_member: bool,
     pulls: Pulls,
     /// Set while this validator sends its own block.
     upload: Option<Upload>,
@@ -78,6 +81,7 @@ impl Assembly {
         Self {
             proposal,
             batch: None,
+            route: None,
             awaited_cut: None,
             cut_progress_at_us: 0,
             has_content: false,
@@ -90,6 +94,7 @@ impl Assembly {
             pending_in_region: StripeSet::default(),
             cell_announcers: Vec::new(),
             is_announced: false,
+            is_plain_member: false,
             pulls: Pulls::new(spread_us, context.now.monotonic_us),
             upload: None,
             served_counts: BTreeMap::new(),
@@ -118,8 +123,8 @@ impl Assembly {
         Self { batch: Some(batch), ..Self::new(Arc::new(route), history, context) }
     }
 
-    fn build_tree<'a>(&self, context: &'a Context) -> Tree<'a> {
-        Tree::new(&self.proposal, self.batch.as_ref().map(|batch| batch.header.id), context)
+    fn build_tree<'a>(&mut self, context: &'a Context) -> Tree<'a> {
+        Tree::new(&self.proposal, self.batch.as_ref().map(|batch| batch.header.id), &mut self.route, context)
     }
 
     /// Begins to send the `stripes` of this validator's own `block` to the relays of its region.
@@ -449,7 +454,8 @@ impl Assembly {
         layout.share_body(&payload, &mut self.stripes);
         self.has_content = true;
         if self.upload.is_none() {
-            self.relay_held(&self.build_tree(context), outbox);
+            let tree = self.build_tree(context);
+            self.relay_held(&tree, outbox);
         }
         Some(payload)
     }
@@ -503,16 +509,31 @@ impl Assembly {
             }
             Err(_) => outbox.blame_signer(header.get_proposer()),
         }
-        self.relay_held(&self.build_tree(context), outbox);
+        let tree = self.build_tree(context);
+        self.relay_held(&tree, outbox);
+    }
+
+    /// Whether the cell of this validator, which has `own_index`, needs no announcement from it.
+    fn is_cell_served(&self, own_index: ValidatorIndex) -> bool {
+        self.is_plain_member
+            || self.relayed_in_cell.count() >= self.proposal.layout.get_data_count()
+            || self.cell_announcers.len() >= MAX_CELL_ANNOUNCER_COUNT
+            || self.cell_announcers.contains(&own_index)
+            || self.proposal.header.get_proposer() == own_index
+    }
+
+    /// Whether neither [`Self::poll_sending`] nor [`Self::announce_body`] has anything to do before the next message.
+    pub fn is_idle(&self, context: &Context) -> bool {
+        self.upload.is_none()
+            && self.pending_in_region.is_empty()
+            && self.is_announced
+            && self.is_cell_served(context.config.index)
     }
 
     /// As a repairer, announces a complete body: at once to its dependents, and to its cell if a relay there is overdue.
     pub fn announce_body(&mut self, context: &Context, outbox: &mut Outbox) {
         let own_index = context.config.index;
-        let is_cell_served = self.relayed_in_cell.count() >= self.proposal.layout.get_data_count()
-            || self.cell_announcers.len() >= MAX_CELL_ANNOUNCER_COUNT
-            || self.cell_announcers.contains(&own_index)
-            || self.proposal.header.get_proposer() == own_index;
+        let is_cell_served = self.is_cell_served(own_index);
         if !self.has_content || self.upload.is_some() || (self.is_announced && is_cell_served) {
             return;
         }
@@ -537,7 +558,9 @@ impl Assembly {
                 self.send(&tree.list_next_repairers(), data, data, outbox);
             }
         }
-        if let Some(rank) = tree.find_rank(tree.get_cell_repairers()).filter(|_| !is_cell_served)
+        let rank = tree.find_rank(tree.get_cell_repairers());
+        self.is_plain_member = rank.is_none();
+        if let Some(rank) = rank.filter(|_| !is_cell_served)
             && outbox.timers.poll(self.pulls.get_overdue_us(4 + rank, &tree))
         {
             self.cell_announcers.push(own_index);

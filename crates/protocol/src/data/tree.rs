@@ -15,8 +15,10 @@ use super::sources::list_batch_relays;
 use crate::{
     chain::Chain,
     coding::{MAX_STRIPE_COUNT, StripeSet},
-    message::{BatchId, Transit, VerifiedProposal},
+    config::Config,
+    message::{BatchId, Sequence, Transit, VerifiedProposal},
     overlay::{context::Context, relays::Lanes, roles::Roles},
+    topology::Topology,
 };
 
 const MAX_CHEAP_BODY_BYTES: u32 = 256 << 10;
@@ -49,33 +51,69 @@ pub fn plan_transits(chain: &Chain, context: &Context) -> Vec<Transit> {
     transits.collect()
 }
 
+/// The relays of one body. Drawing them costs more than most of the steps that need them, so an assembly keeps them.
+pub struct Route {
+    roles: Arc<Roles>,
+    /// Set for a batch.
+    sequence: Option<Sequence>,
+    lanes: Lanes,
+    /// Those of this validator's region, and those of its cell unless that is the only one.
+    relays: [ValidatorIndex; MAX_STRIPE_COUNT],
+    cell_relays: Option<Vec<ValidatorIndex>>,
+}
+
+impl Route {
+    fn new(
+        roles: Arc<Roles>,
+        proposal: &VerifiedProposal,
+        batch_id: Option<BatchId>,
+        config: &Config,
+    ) -> Self {
+        let (sequence, absent) = (batch_id.map(|id| id.sequence), proposal.absent.as_ref());
+        let lanes = roles.relays.select_lanes(sequence.map_or(proposal.header.get_view(), View), absent);
+        let cell_relays =
+            roles.relays.list_cell_relays(config.topology.get_cell(config.index), absent).map(Vec::from);
+        let route = Self { roles, sequence, lanes, relays: Default::default(), cell_relays };
+        Self { relays: route.list_relays(config.region, &config.topology), ..route }
+    }
+
+    fn list_relays(&self, region: usize, topology: &Topology) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
+        self.sequence
+            .and_then(|sequence| list_batch_relays(region, sequence, &self.roles, topology))
+            .unwrap_or_else(|| self.roles.relays.list_relays(region, &self.lanes))
+    }
+}
+
 pub struct Tree<'a> {
     pub context: &'a Context,
     pub proposal: Arc<VerifiedProposal>,
     /// Set if `proposal` only describes the route of this batch.
     pub batch_id: Option<BatchId>,
-    roles: Arc<Roles>,
-    lanes: Lanes,
-    /// This validator's cell, and the relays of its region.
+    route: Arc<Route>,
+    /// This validator's cell.
     cell: usize,
-    relays: [ValidatorIndex; MAX_STRIPE_COUNT],
 }
 
 impl<'a> Tree<'a> {
-    pub fn new(proposal: &Arc<VerifiedProposal>, batch_id: Option<BatchId>, context: &'a Context) -> Self {
-        let (config, view) = (&context.config, proposal.header.get_view());
-        let roles = context.get_roles(view);
-        let seed = batch_id.map_or(view, |id| View(id.sequence));
-        let lanes = roles.relays.select_lanes(seed, proposal.absent.as_ref());
-        let (cell, relays) = (config.topology.get_cell(config.index), Default::default());
-        let tree = Self { context, proposal: proposal.clone(), batch_id, roles, lanes, cell, relays };
-        Self { relays: tree.list_relays(config.region), ..tree }
-    }
-
-    fn list_relays(&self, region: usize) -> [ValidatorIndex; MAX_STRIPE_COUNT] {
-        self.batch_id
-            .and_then(|id| list_batch_relays(region, id.sequence, &self.roles, &self.context.config.topology))
-            .unwrap_or_else(|| self.roles.relays.list_relays(region, &self.lanes))
+    /// Updates `cached_route` if the roles of the view have changed.
+    pub fn new(
+        proposal: &Arc<VerifiedProposal>,
+        batch_id: Option<BatchId>,
+        cached_route: &mut Option<Arc<Route>>,
+        context: &'a Context,
+    ) -> Self {
+        let (config, roles) = (&context.config, context.get_roles(proposal.header.get_view()));
+        cached_route.take_if(|route| !Arc::ptr_eq(&route.roles, &roles));
+        let route = cached_route
+            .get_or_insert_with(|| Arc::new(Route::new(roles, proposal, batch_id, config)))
+            .clone();
+        Self {
+            context,
+            proposal: proposal.clone(),
+            batch_id,
+            route,
+            cell: config.topology.get_cell(config.index),
+        }
     }
 
     pub fn is_local(&self, peer: ValidatorIndex) -> bool {
@@ -93,24 +131,35 @@ impl<'a> Tree<'a> {
 
     /// The relay of stripe `index` in this region.
     pub fn get_relay(&self, index: usize) -> ValidatorIndex {
-        self.select_relay(&self.relays, index)
+        self.select_relay(&self.route.relays, index)
     }
 
-    fn get_relay_of_cell(&self, cell: usize, index: usize) -> Option<ValidatorIndex> {
-        let relays = self.roles.relays.list_cell_relays(cell, self.proposal.absent.as_ref());
-        let relays = relays.as_deref().unwrap_or(&self.relays);
-        (index < self.proposal.layout.get_spread_count()).then(|| self.select_relay(relays, index))
+    /// The relay of stripe `index` in a cell that has `cell_relays`.
+    fn select_cell_relay(
+        &self,
+        cell_relays: Option<&[ValidatorIndex]>,
+        index: usize,
+    ) -> Option<ValidatorIndex> {
+        (index < self.proposal.layout.get_spread_count())
+            .then(|| self.select_relay(cell_relays.unwrap_or(&self.route.relays), index))
+    }
+
+    fn get_own_cell_relay(&self, index: usize) -> Option<ValidatorIndex> {
+        self.select_cell_relay(self.route.cell_relays.as_deref(), index)
     }
 
     /// The stripes that `relay` sends to this validator's cell.
     pub fn get_cell_stripes(&self, relay: ValidatorIndex) -> StripeSet {
+        if !self.route.cell_relays.as_deref().unwrap_or(&self.route.relays).contains(&relay) {
+            return StripeSet::default();
+        }
         let indices = 0..self.proposal.layout.get_spread_count();
-        indices.filter(|&index| self.get_relay_of_cell(self.cell, index) == Some(relay)).collect()
+        indices.filter(|&index| self.get_own_cell_relay(index) == Some(relay)).collect()
     }
 
     /// Splits `stripes` into those of single messages. On a crowded host, a message has all that are of one segment.
     pub fn split_into_messages(&self, stripes: StripeSet) -> Vec<StripeSet> {
-        let has_relays = self.roles.relays.get_cell_relays(self.cell).is_some();
+        let has_relays = self.route.roles.relays.get_cell_relays(self.cell).is_some();
         if !(has_relays && self.context.config.topology.is_host_cell(self.cell)) {
             return stripes.iter().map(|index| StripeSet::from_iter([index])).collect();
         }
@@ -162,18 +211,21 @@ impl<'a> Tree<'a> {
             self.iter_next_regions(false)
                 .filter(|_| index == 0 || (position >= width && parity_count >= width)),
         );
-        regions.into_iter().map(|region| self.select_relay(&self.list_relays(region), index)).collect()
+        regions
+            .into_iter()
+            .map(|region| {
+                self.select_relay(&self.route.list_relays(region, &self.context.config.topology), index)
+            })
+            .collect()
     }
 
     /// Likewise for the relays of this region's cells.
     pub fn list_cell_relays(&self, index: usize) -> Vec<ValidatorIndex> {
         let config = &self.context.config;
-        let relays = self
-            .roles
-            .relays
-            .get_cells(config.region)
-            .iter()
-            .filter_map(|&cell| self.get_relay_of_cell(cell, index));
+        let relays = self.route.roles.relays.get_cells(config.region).iter().filter_map(|&cell| {
+            let cell_relays = self.route.roles.relays.list_cell_relays(cell, self.proposal.absent.as_ref());
+            self.select_cell_relay(cell_relays.as_deref(), index)
+        });
         relays.filter(|relay| ![config.index, self.proposal.header.get_proposer()].contains(relay)).collect()
     }
 
@@ -181,14 +233,14 @@ impl<'a> Tree<'a> {
     pub fn competes_with_upload(&self) -> bool {
         self.shares_host(self.proposal.header.get_proposer())
             && !self.is_repair_cheap()
-            && self.roles.relays.get_cell_relays(self.cell).is_some()
+            && self.route.roles.relays.get_cell_relays(self.cell).is_some()
             && self.context.config.topology.region_count > 1
     }
 
     /// Whether a few more copies of the body add little to what its region sends anyway, so that a repair need not
     /// wait until a relay has certainly failed.
     pub fn is_repair_cheap(&self) -> bool {
-        self.roles.relays.get_cell_relays(self.cell).is_some()
+        self.route.roles.relays.get_cell_relays(self.cell).is_some()
             && self.proposal.layout.body_bytes <= MAX_CHEAP_BODY_BYTES
     }
 
@@ -196,7 +248,7 @@ impl<'a> Tree<'a> {
     pub fn list_next_repairers(&self) -> Vec<ValidatorIndex> {
         let Some(rank) = self.find_rank(self.get_repairers()) else { return Vec::new() };
         let select_repairer = |region| {
-            let repairers = self.roles.relays.get_repairers(region);
+            let repairers = self.route.roles.relays.get_repairers(region);
             // No repairer of a small region gets two copies.
             let count = repairers.len().max(self.get_repairers().len()) as u64;
             repairers.get((rank.wrapping_add(self.proposal.header.view) % count) as usize).copied()
@@ -205,13 +257,13 @@ impl<'a> Tree<'a> {
     }
 
     pub fn get_repairers(&self) -> &[ValidatorIndex] {
-        self.roles.relays.get_repairers(self.context.config.region)
+        self.route.roles.relays.get_repairers(self.context.config.region)
     }
 
     /// The repairers of this region that do not get stripe `index` from this validator as members of its cell.
     pub fn list_unserved_repairers(&self, index: usize) -> Vec<ValidatorIndex> {
         let config = &self.context.config;
-        let serves_cell = self.get_relay_of_cell(self.cell, index) == Some(config.index);
+        let serves_cell = self.get_own_cell_relay(index) == Some(config.index);
         let is_served = |repairer| {
             repairer == self.proposal.header.get_proposer()
                 || (serves_cell && config.topology.get_cell(repairer) == self.cell)
@@ -220,7 +272,7 @@ impl<'a> Tree<'a> {
     }
 
     pub fn get_cell_repairers(&self) -> &[ValidatorIndex] {
-        self.roles.relays.get_cell_repairers(self.cell)
+        self.route.roles.relays.get_cell_repairers(self.cell)
     }
 
     /// This validator's position among `repairers`.
@@ -230,7 +282,7 @@ impl<'a> Tree<'a> {
 
     /// The peers to which this validator announces each complete body.
     pub fn list_dependents(&self) -> Vec<ValidatorIndex> {
-        self.roles.relays.list_dependents(self.context.config.index)
+        self.route.roles.relays.list_dependents(self.context.config.index)
     }
 
     /// The cells' relays to which this validator pushes the lost stripe `index`. Each gets it from the first of its
@@ -242,7 +294,7 @@ impl<'a> Tree<'a> {
         let unavailable = [self.get_relay(index), self.proposal.header.get_proposer()];
         let earlier = repairers.iter().take_while(|&&repairer| repairer != self.context.config.index);
         for &repairer in earlier.filter(|repairer| !unavailable.contains(repairer)) {
-            let served = self.roles.relays.list_dependents(repairer);
+            let served = self.route.roles.relays.list_dependents(repairer);
             relays.retain(|relay| !served.contains(relay));
         }
         relays
@@ -251,7 +303,7 @@ impl<'a> Tree<'a> {
     /// Whether a role of `peer` has it announce stripe `index`.
     pub fn is_expected_source(&self, peer: ValidatorIndex, index: usize) -> bool {
         let region = self.context.config.topology.get_region(peer);
-        self.roles.relays.get_repairers(region).contains(&peer)
+        self.route.roles.relays.get_repairers(region).contains(&peer)
             || self.get_cell_repairers().contains(&peer)
             || [self.get_relay(index), self.proposal.header.get_proposer()].contains(&peer)
     }

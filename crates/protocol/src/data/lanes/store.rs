@@ -103,6 +103,9 @@ impl FinalIds<'_> {
 #[derive(Default)]
 pub struct Lane {
     batches: BTreeMap<Sequence, Batch>,
+    /// Those that a pass must visit. Most others only wait to be dropped, and none is before `next_drop_at_us`.
+    active: BTreeSet<Sequence>,
+    next_drop_at_us: u64,
     /// The earlier batches are *settled*: all their transactions are final or expired.
     pub first_open: Sequence,
     /// The last batch that was dropped, and the last that this validator has acknowledged.
@@ -165,9 +168,26 @@ impl Lane {
         if first_open > self.first_open {
             for (_, batch) in self.batches.range_mut(self.first_open..first_open) {
                 batch.dropped_at_us = context.get_deadline_us(context.timeouts.view_us);
+                self.next_drop_at_us = self.next_drop_at_us.min(batch.dropped_at_us);
             }
             self.first_open = first_open;
         }
+    }
+
+    /// Drops the batches whose time has come, except for `named_ids`.
+    fn drop_old_batches(&mut self, named_ids: &BTreeSet<BatchId>, now_us: u64) {
+        if now_us < self.next_drop_at_us {
+            return;
+        }
+        let is_dropped = |_: &Sequence, batch: &mut Batch| {
+            batch.dropped_at_us <= now_us && !named_ids.contains(&batch.signed.header.id)
+        };
+        for (sequence, _) in self.batches.extract_if(.., is_dropped) {
+            self.dropped_tip = self.dropped_tip.max(sequence);
+            self.first_open = self.first_open.max(sequence + 1);
+        }
+        self.next_drop_at_us =
+            self.batches.values().map(|batch| batch.dropped_at_us).min().unwrap_or(u64::MAX);
     }
 
     /// Iterates over the open batches that a block may take without delaying its round, in their order. If no
@@ -333,6 +353,8 @@ impl Store {
             regular_at_us,
             dropped_at_us,
         };
+        lane.next_drop_at_us = lane.next_drop_at_us.min(dropped_at_us);
+        lane.active.insert(id.sequence);
         lane.batches.insert(id.sequence, batch);
     }
 
@@ -349,8 +371,10 @@ impl Store {
         if self.get_batch(id).is_none() {
             self.insert_batch(signed.clone(), Assembly::for_batch(signed, &self.spreads, context), context);
         }
+        let lane = self.lanes.get_mut(&id.source).expect("the batch was inserted");
+        lane.active.insert(id.sequence);
         let Batch { assembly, progress_at_us, regular_at_us, .. } =
-            self.get_batch_mut(id).expect("the batch was inserted");
+            lane.batches.get_mut(&id.sequence).expect("the batch was inserted");
         let is_held = |(index, _): &(u8, _)| assembly.get_stripe((*index).into()).is_some();
         // A repaired stripe is late by the delay itself, which it would raise without end.
         let is_duplicate =
@@ -385,14 +409,9 @@ impl Store {
         self.lanes.retain(|_, lane| now_us < lane.dropped_at_us);
         self.equivocators.retain(|_, until_us| now_us < *until_us);
         for lane in self.lanes.values_mut() {
-            let is_dropped = |_: &Sequence, batch: &mut Batch| {
-                batch.dropped_at_us <= now_us && !named_ids.contains(&batch.signed.header.id)
-            };
-            for (sequence, _) in lane.batches.extract_if(.., is_dropped) {
-                lane.dropped_tip = lane.dropped_tip.max(sequence);
-                lane.first_open = lane.first_open.max(sequence + 1);
-            }
-            for (&sequence, batch) in &mut lane.batches {
+            lane.drop_old_batches(named_ids, now_us);
+            lane.active.retain(|&sequence| {
+                let Some(batch) = lane.batches.get_mut(&sequence) else { return false };
                 let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
                 if batch.payload.is_none() && assembly.is_complete() {
                     batch.payload =
@@ -418,7 +437,8 @@ impl Store {
                         context,
                     );
                 }
-            }
+                !batch.assembly.is_idle(context)
+            });
         }
         completed
     }
