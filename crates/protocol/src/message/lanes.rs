@@ -136,17 +136,58 @@ pub enum LaneMessage {
     Equivocation([Arc<SignedBatchHeader>; 2]),
 }
 
-/// Consecutive transactions of one batch.
+/// The transactions that a block takes from one batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutPart {
     pub id: BatchId,
     pub fingerprint: u32,
     pub indices: Range<u32>,
+    /// The duplicates and final transactions within `indices`, from their start on. Each gap is a number of entries to
+    /// take and then a number to skip. All after the last gap are taken.
+    pub gaps: Vec<[u8; 2]>,
+}
+
+impl CutPart {
+    /// Takes the entries at `indices`, which must ascend. Returns `None` if there is none.
+    pub fn new(id: BatchId, fingerprint: u32, mut indices: impl Iterator<Item = u32>) -> Option<Self> {
+        let start = indices.next()?;
+        let (mut gaps, mut run) = (Vec::new(), start..start + 1);
+        for index in indices {
+            if index > run.end {
+                let (mut taken_count, mut skipped_count) = (run.end - run.start, index - run.end);
+                while skipped_count > 0 {
+                    let taken = taken_count.min(u8::MAX.into());
+                    let skipped = if taken == taken_count { skipped_count.min(u8::MAX.into()) } else { 0 };
+                    gaps.push([taken as u8, skipped as u8]);
+                    (taken_count, skipped_count) = (taken_count - taken, skipped_count - skipped);
+                }
+                run.start = index;
+            }
+            run.end = index + 1;
+        }
+        Some(Self { id, fingerprint, indices: start..run.end, gaps })
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let gap_length: u64 = self.gaps.as_flattened().iter().map(|&count| u64::from(count)).sum();
+        u64::from(self.indices.start) + gap_length < self.indices.end.into()
+    }
+
+    /// Iterates over the ranges of the taken entries, none of which is empty.
+    pub fn iter_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        let mut start = self.indices.start as usize;
+        let ranges = self.gaps.iter().map(Some).chain([None]).map(move |gap| {
+            let end = gap.map_or(self.indices.end as usize, |&[taken, _]| start + usize::from(taken));
+            std::mem::replace(&mut start, end + gap.map_or(0, |&[_, skipped]| skipped.into()))..end
+        });
+        ranges.filter(|range| !range.is_empty())
+    }
 }
 
 /// A block body, as references to batches. It needs no trust, since the header commits to the resulting body.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
+    /// In the order of their ids, and at most one for each batch.
     pub parts: Vec<CutPart>,
     /// The encoded transactions that follow those of `parts`.
     pub inline_entries: Bytes,
@@ -169,6 +210,43 @@ impl Cut {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let cut: Self = borsh::from_slice(bytes.strip_prefix(&Self::MARKER)?).ok()?;
-        (cut.parts.len() <= Self::MAX_PART_COUNT).then_some(cut)
+        let is_well_formed = cut.parts.len() <= Self::MAX_PART_COUNT
+            && cut.parts.is_sorted_by(|first, second| first.id < second.id)
+            && cut.parts.iter().all(CutPart::is_well_formed);
+        is_well_formed.then_some(cut)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: BatchId = BatchId { source: ValidatorIndex(0), sequence: 1 };
+
+    fn decode_parts(parts: &[CutPart]) -> Option<Vec<CutPart>> {
+        Cut::decode(&Cut { parts: parts.to_vec(), ..Cut::default() }.encode()).map(|cut| cut.parts)
+    }
+
+    #[test]
+    fn part_yields_its_indices_for_runs_and_gaps_of_any_length() {
+        for taken_count in [1, 254, 255, 256, 510, 511] {
+            for skipped_count in [0, 1, 255, 256, 511] {
+                let period = taken_count + skipped_count;
+                let indices =
+                    Vec::from_iter((3..3 * period + 4).filter(|index| index % period < taken_count));
+                let parts = decode_parts(&[CutPart::new(ID, 0, indices.iter().copied()).unwrap()]).unwrap();
+                assert_eq!(
+                    Vec::from_iter(parts[0].iter_ranges().flatten().map(|index| index as u32)),
+                    indices
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn cut_with_a_repeated_batch_or_gaps_beyond_its_indices_is_malformed() {
+        let part = CutPart::new(ID, 0, [4, 6].into_iter()).unwrap();
+        assert!(decode_parts(&[part.clone(), part.clone()]).is_none());
+        assert!(decode_parts(&[CutPart { gaps: vec![[1, 2]], ..part }]).is_none());
     }
 }

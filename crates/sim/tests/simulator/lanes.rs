@@ -123,6 +123,35 @@ fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
     });
 }
 
+/// Each duplicate, and each transaction that a new source gets again, is a gap in a cut.
+#[test]
+fn duplicates_and_new_sources_delay_no_lane() -> TestResult {
+    let mut simulation = start_cluster(build_config(VALIDATOR_COUNT, &[]))?;
+    let get_roles = |simulation: &Simulation| get_diagnostics(simulation, 0).roles.aggregators;
+    let first_roles = get_roles(&simulation);
+    while get_roles(&simulation) == first_roles {
+        simulation.run_for(500 * MILLISECOND)?;
+    }
+    // The roles change again after as many views, in the middle of the load.
+    let (second_roles, step_length) = (get_roles(&simulation), simulation.get_chain().len() as u64);
+    simulation.run_for((step_length - 6) * 500 * MILLISECOND)?;
+    // 10,000 transactions a second for 5 s. Every tenth also goes to the next validator.
+    for number in 0..50_000_usize {
+        let mut transaction = simulation.create_transaction(0, LIFETIME_MS);
+        transaction.payload = number.to_be_bytes().repeat(8).into();
+        for entry in number..=number + usize::from(number % 10 == 0) {
+            assert_eq!(simulation.submit(entry % VALIDATOR_COUNT, &transaction), Some(Ok(())), "{number}");
+        }
+        if number % 20 == 19 {
+            simulation.run_for(2 * MILLISECOND)?;
+        }
+    }
+    assert_ne!(get_roles(&simulation), second_roles);
+    simulation.run_for(1500 * MILLISECOND)?;
+    assert_eq!(simulation.get_chain().iter().map(|block| block.transaction_ids.len()).sum::<usize>(), 50_000);
+    simulation.finish()
+}
+
 #[test]
 fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
     run_trials(2, |trial| {

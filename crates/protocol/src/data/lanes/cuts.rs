@@ -106,7 +106,7 @@ impl Cuts {
             return;
         }
         let (missing, start_us) =
-            (parts.iter().filter(|part| store.resolve_part(part).is_none()), assembly.get_start_us());
+            (parts.iter().filter(|part| store.find_entries(part).is_none()), assembly.get_start_us());
         let is_incomplete =
             |part: &CutPart| store.get_batch(part.id).is_some_and(|batch| batch.payload.is_none());
         let batches = parts.iter().filter_map(|part| store.get_batch(part.id));

@@ -164,8 +164,30 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
     feeds.iter_mut().zip(counts).for_each(|(feed, count)| feed.candidates.truncate(count));
 }
 
-/// The lanes must precede the offers in `feeds`.
+/// Shortens the lanes among `feeds` until a cut can name all their batches. The one with the most yields first.
+fn limit_batch_counts(feeds: &mut [Feed]) {
+    let list_batch_starts = |feed: &Feed| {
+        let (mut starts, mut previous) = (Vec::new(), None);
+        for (index, candidate) in feed.candidates.iter().enumerate() {
+            if let Origin::Batch(batch, _) = candidate.origin
+                && previous.replace(std::ptr::from_ref(batch)) != Some(batch)
+            {
+                starts.push(index);
+            }
+        }
+        starts
+    };
+    let mut starts = Vec::from_iter(feeds.iter().map(list_batch_starts));
+    for _ in Cut::MAX_PART_COUNT..starts.iter().map(Vec::len).sum() {
+        let longest = starts.iter_mut().zip(&mut *feeds).max_by_key(|(starts, _)| starts.len());
+        let (starts, feed) = longest.expect("a feed has batches");
+        feed.candidates.truncate(starts.pop().expect("the longest list is not empty"));
+    }
+}
+
+/// The lanes must precede the offers in `feeds`, in the order of their sources.
 pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store: &'a Store) -> Selection<'a> {
+    limit_batch_counts(&mut feeds);
     let mut candidates = feeds.iter().flat_map(|feed| &feed.candidates);
     if candidates
         .try_fold(Usage::default(), |usage, candidate| usage.add_candidate(candidate, limits))
@@ -175,7 +197,7 @@ pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store:
     }
     let count = feeds.iter().map(|feed| feed.candidates.len()).sum();
     let mut selected_ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
-    let (mut inline, mut parts, mut usage) = (Vec::new(), Vec::<CutPart>::new(), Usage::default());
+    let (mut inline, mut named, mut usage) = (Vec::new(), Vec::with_capacity(count), Usage::default());
     let limits = BlockLimits { max_inline_bytes: usize::MAX, ..limits };
     for candidate in feeds.iter().flat_map(|feed| &feed.candidates) {
         if !selected_ids.insert(candidate.id) {
@@ -185,21 +207,15 @@ pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store:
         let Some(sum) = usage.add_candidate(candidate, limits) else { break };
         match candidate.origin {
             Origin::Offer(transaction) => inline.push(transaction.clone()),
-            Origin::Batch(batch, index) => {
-                let (id, is_full) = (batch.signed.header.id, parts.len() == Cut::MAX_PART_COUNT);
-                match parts.last_mut() {
-                    Some(last) if (last.id, last.indices.end) == (id, index) => last.indices.end += 1,
-                    _ if is_full => break,
-                    _ => parts.push(CutPart {
-                        id,
-                        fingerprint: batch.signed.get_fingerprint(),
-                        indices: index..index + 1,
-                    }),
-                }
-            }
+            Origin::Batch(batch, index) => named.push((batch, index)),
         }
         usage = sum;
     }
+    let groups = named.chunk_by(|first, second| std::ptr::eq(first.0, second.0));
+    let parts = Vec::from_iter(groups.filter_map(|group| {
+        let signed = &group[0].0.signed;
+        CutPart::new(signed.header.id, signed.get_fingerprint(), group.iter().map(|&(_, index)| index))
+    }));
     let runs = store.resolve_parts(&parts).expect("the candidates are from complete batches of store");
     Selection { runs, parts, inline, encoded_size: usage.total_bytes }
 }

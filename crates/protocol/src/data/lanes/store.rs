@@ -6,7 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_types::{Block, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex};
+use tiercert_types::{
+    Block, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex,
+};
 
 use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
 use crate::{
@@ -76,22 +78,27 @@ struct FinalIds<'a> {
     index: &'a TransactionIndex,
     /// The position in `block` after the last match.
     position: usize,
+    /// Whether the last id was not there. A single one is a duplicate, which the block has skipped.
+    has_missed: bool,
     search_count: usize,
 }
 
 impl FinalIds<'_> {
     /// Bounds the time that a block with shuffled transactions costs.
-    const MAX_SEARCH_COUNT: usize = 16;
+    const MAX_SEARCH_COUNT: usize = 32;
 
     fn contains(&mut self, id: &Hash, expires_at_ms: u64) -> bool {
         let ids = &self.block.transaction_ids;
         if ids.get(self.position) == Some(id) {
-            self.position += 1;
+            (self.position, self.has_missed) = (self.position + 1, false);
             return true;
         }
         let height = self.index.get_height(id, expires_at_ms);
-        if height == Some(self.block.header.get_height()) && self.search_count < Self::MAX_SEARCH_COUNT {
-            self.search_count += 1;
+        if std::mem::replace(&mut self.has_missed, true)
+            && height == Some(self.block.header.get_height())
+            && self.search_count < Self::MAX_SEARCH_COUNT
+        {
+            (self.search_count, self.has_missed) = (self.search_count + 1, false);
             let mut positions = (self.position..ids.len()).chain(0..self.position);
             self.position =
                 positions.find(|&position| ids[position] == *id).map_or(0, |position| position + 1);
@@ -468,7 +475,8 @@ impl Store {
             (chain.read_transaction_index(), context.config.slots.get_time_ms(block.header.slot));
         let open_expiries_ms =
             slot_time_ms + 1..=slot_time_ms.max(context.now.wall_us / 1000) + MAX_BLOCK_EXPIRY_MS;
-        let mut final_ids = FinalIds { block, index: &index, position: 0, search_count: 0 };
+        let mut final_ids =
+            FinalIds { block, index: &index, position: 0, has_missed: false, search_count: 0 };
         for lane in self.lanes.values_mut() {
             let previous_position = lane.get_open_position();
             while let Some(Batch { payload: Some(payload), settled_count, .. }) =
@@ -493,13 +501,16 @@ impl Store {
     }
 
     /// Returns `None` while the batch of `part` is incomplete, or is not the one that it names.
-    pub fn resolve_part(&self, part: &CutPart) -> Option<EntryRun<'_>> {
+    pub fn find_entries(&self, part: &CutPart) -> Option<&EntryList> {
         let batch =
             self.get_batch(part.id).filter(|batch| batch.signed.get_fingerprint() == part.fingerprint)?;
-        batch.payload.as_ref()?.entries.get_run(part.indices.start as usize..part.indices.end as usize)
+        let payload = batch.payload.as_ref()?;
+        (part.indices.end as usize <= payload.get_length()).then_some(&payload.entries)
     }
 
     pub fn resolve_parts(&self, parts: &[CutPart]) -> Option<Vec<EntryRun<'_>>> {
-        parts.iter().map(|part| self.resolve_part(part)).collect()
+        let lists = parts.iter().map(|part| self.find_entries(part)).collect::<Option<Vec<_>>>()?;
+        let parts = parts.iter().zip(lists);
+        parts.flat_map(|(part, entries)| part.iter_ranges().map(|range| entries.get_run(range))).collect()
     }
 }
