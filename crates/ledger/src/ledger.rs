@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use tiercert_application::abci::{
     ProofOp, ProofOps, Request, Response,
     messages::{
@@ -39,10 +38,6 @@ const CODESPACE: &str = "ledger";
 const TRANSFER_GAS: i64 = 1;
 /// The node sends this many checks at once, which lets all cores verify signatures. Commit waits for one such batch.
 const MAX_PENDING_CHECKS: usize = 512;
-/// About 5 ms of work. Smaller parts of a block would wake every core, and delay a node on the same machine.
-const MIN_TRANSFERS_PER_THREAD: usize = 100;
-/// A smaller batch stays on its connection's thread. In the thread pool it would wait for the signatures of a block.
-const MIN_CHECKS_PER_THREAD: usize = 32;
 
 /// What the consensus and snapshot connections have begun, and a crash may lose.
 #[derive(Default)]
@@ -157,19 +152,18 @@ impl Ledger {
         if requests.is_empty() {
             return Vec::new();
         }
-        let mut check_state = self.check_state.lock();
-        let Some(overlay) = check_state.as_mut() else {
+        let Some(State { chain_id, .. }) = self.get_committed_state() else {
             return vec![build_check_response(Err(Rejection::NotStarted)); requests.len()];
         };
-        let verify_request = |request: &abci::RequestCheckTx| {
-            self.signatures.verify_and_cache_transfer(&request.tx, &overlay.base.chain_id)
-        };
-        let transfers: Vec<_> =
-            requests.par_iter().with_min_len(MIN_CHECKS_PER_THREAD).map(verify_request).collect();
-        let outcomes = transfers.into_iter().map(|transfer| {
+        let payloads = Vec::from_iter(requests.iter().map(|request| &request.tx[..]));
+        let transfers = self.signatures.verify_payloads(&payloads, &chain_id, true);
+        let mut check_state = self.check_state.lock();
+        let overlay = check_state.as_mut().expect("a committed state is only replaced");
+        let outcomes = overlay.load_transfers(transfers).into_iter().map(|transfer| {
+            let transfer = transfer?;
             // A refused transfer reaches no block, so it must not use up its nonce here.
-            overlay.check_transfer(&transfer?)?;
-            overlay.apply_transfer(&transfer?)
+            overlay.check_transfer(&transfer)?;
+            overlay.apply_transfer(&transfer)
         });
         outcomes.map(build_check_response).collect()
     }
@@ -210,13 +204,10 @@ impl Ledger {
         );
 
         // The signatures take most of the time, and do not depend on the order.
-        let transfers: Vec<_> = request
-            .txs
-            .par_iter()
-            .with_min_len(MIN_TRANSFERS_PER_THREAD)
-            .map(|payload| self.signatures.verify_transfer(payload, &chain_id))
-            .collect();
-        let tx_results = transfers
+        let payloads = Vec::from_iter(request.txs.iter().map(|payload| &payload[..]));
+        let transfers = self.signatures.verify_payloads(&payloads, &chain_id, false);
+        let tx_results = overlay
+            .load_transfers(transfers)
             .into_iter()
             .map(|transfer| overlay.apply_transfer(&transfer?))
             .map(build_result)

@@ -8,6 +8,7 @@
 mod genesis;
 mod ledger;
 mod server;
+mod signature;
 mod signature_cache;
 mod snapshot;
 mod state;

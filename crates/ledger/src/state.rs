@@ -1,12 +1,16 @@
 //! The ledger's state, and the rules by which a transfer changes it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use tiercert_types::Hash;
 
 use crate::{
     transfer::{Account, AccountKey, Rejection, Transfer},
     tree::{Accounts, Tree, TreeProof},
 };
+
+/// In a tree of a million accounts, the lookups of this many transfers take about 1 ms.
+const MIN_LOOKUPS_PER_THREAD: usize = 128;
 
 /// The state after the block at `height`. A clone shares the tree.
 #[derive(Clone)]
@@ -53,6 +57,13 @@ impl AccountProof {
     }
 }
 
+/// A transfer with a verified signature, and its accounts in the base of an [`Overlay`].
+pub(crate) struct LoadedTransfer {
+    transfer: Transfer,
+    sender: Account,
+    recipient: Account,
+}
+
 /// A state with the changes of the transfers that followed it.
 pub(crate) struct Overlay {
     pub base: State,
@@ -64,28 +75,47 @@ impl Overlay {
         Self { base, changes: Accounts::new() }
     }
 
-    /// Returns what [`Self::apply_transfer`] would, and changes nothing.
-    pub fn check_transfer(&self, transfer: &Transfer) -> Result<(), Rejection> {
-        check_sender(&self.get_account(&transfer.sender), transfer)
+    /// A lookup misses the CPU's cache at most levels of the tree, and does not depend on the order. So they run in parallel.
+    pub fn load_transfers(
+        &self,
+        transfers: Vec<Result<Transfer, Rejection>>,
+    ) -> Vec<Result<LoadedTransfer, Rejection>> {
+        let load_transfer = |transfer: Transfer| {
+            let [sender, recipient] =
+                [transfer.sender, transfer.recipient].map(|key| self.base.tree.get_account(&key));
+            LoadedTransfer { transfer, sender, recipient }
+        };
+        transfers
+            .into_par_iter()
+            .with_min_len(MIN_LOOKUPS_PER_THREAD)
+            .map(|transfer| transfer.map(load_transfer))
+            .collect()
     }
 
-    /// The caller has verified the signature of `transfer`.
-    ///
+    /// Returns what [`Self::apply_transfer`] would, and changes nothing.
+    pub fn check_transfer(
+        &self,
+        LoadedTransfer { transfer, sender, .. }: &LoadedTransfer,
+    ) -> Result<(), Rejection> {
+        check_sender(self.changes.get(&transfer.sender).unwrap_or(sender), transfer)
+    }
+
     /// A transfer with the right nonce uses that up even if it fails. Otherwise anyone could submit it again once the
     /// sender has the funds, after its failure was proved.
-    pub fn apply_transfer(&mut self, transfer: &Transfer) -> Result<(), Rejection> {
-        let mut sender = self.get_account(&transfer.sender);
+    pub fn apply_transfer(
+        &mut self,
+        LoadedTransfer { transfer, sender, recipient }: &LoadedTransfer,
+    ) -> Result<(), Rejection> {
+        let mut sender = *self.changes.get(&transfer.sender).unwrap_or(sender);
         let outcome = check_sender(&sender, transfer);
         if let Err(Rejection::WrongNonce { .. }) = outcome {
             return outcome;
         }
         sender.nonce += 1;
         if outcome.is_ok() {
-            let mut recipient = self.get_account(&transfer.recipient);
             sender.balance -= transfer.amount;
             // The genesis ensures that the sum of all balances fits.
-            recipient.balance += transfer.amount;
-            self.changes.insert(transfer.recipient, recipient);
+            self.changes.entry(transfer.recipient).or_insert(*recipient).balance += transfer.amount;
         }
         self.changes.insert(transfer.sender, sender);
         outcome
@@ -95,10 +125,6 @@ impl Overlay {
     pub fn build_state(&self) -> State {
         let State { chain_id, height, tree } = &self.base;
         State { chain_id: *chain_id, height: height + 1, tree: tree.insert_accounts(&self.changes) }
-    }
-
-    fn get_account(&self, key: &AccountKey) -> Account {
-        self.changes.get(key).copied().unwrap_or_else(|| self.base.tree.get_account(key))
     }
 }
 

@@ -1,8 +1,10 @@
 //! Accounts, signed transfers, and the reasons to reject one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signature, Signer, SigningKey};
 use tiercert_types::{ByteArray, Hash};
+
+use crate::signature::{Equation, verify_batch};
 
 const SIGNATURE_TAG: &[u8] = b"tiercert-ledger/v1/transfer";
 
@@ -67,14 +69,21 @@ impl Transfer {
         encode_value(&(self, sender_key.sign(&self.encode_message(chain_id)).to_bytes()))
     }
 
-    /// Returns the transfer in `payload` if its sender has signed it for `chain_id`.
-    pub fn verify(payload: &[u8], chain_id: &Hash) -> Result<Self, Rejection> {
-        let (transfer, signature) = Self::decode_unverified(payload)?;
-        // The strict check refuses keys of small order, such as all zeros, for which anyone could sign.
-        VerifyingKey::from_bytes(&transfer.sender.0)
-            .and_then(|key| key.verify_strict(&transfer.encode_message(chain_id), &signature))
-            .map_err(|_| Rejection::InvalidSignature)?;
-        Ok(transfer)
+    /// Returns the transfer in each of `payloads` if its sender has signed it for `chain_id`.
+    pub fn verify_payloads(payloads: &[&[u8]], chain_id: &Hash) -> Vec<Result<Self, Rejection>> {
+        let parsed = Vec::from_iter(payloads.iter().map(|payload| {
+            let (transfer, signature) = Self::decode_unverified(payload)?;
+            let equation =
+                Equation::parse(&transfer.sender.0, &transfer.encode_message(chain_id), &signature);
+            Ok((transfer, equation.ok_or(Rejection::InvalidSignature)?))
+        }));
+        // A false signature makes its batch cost about half more than single checks would.
+        let is_batch_valid =
+            verify_batch(&Vec::from_iter(parsed.iter().flatten().map(|(_, equation)| equation)));
+        let verify_single = |(transfer, equation): (Self, Equation)| {
+            (is_batch_valid || equation.verify()).then_some(transfer).ok_or(Rejection::InvalidSignature)
+        };
+        parsed.into_iter().map(|parsed| parsed.and_then(verify_single)).collect()
     }
 
     pub(crate) fn decode_unverified(payload: &[u8]) -> Result<(Self, Signature), Rejection> {
