@@ -143,13 +143,17 @@ impl SendQueues {
         lane.messages.push_back(QueuedMessage { due, payload, is_overflow });
     }
 
-    /// The due time and the size of the next bulk message to `peer`, if it is due and not yet begun.
-    pub fn peek_bulk_message(&self, peer: PeerSlot, now: Instant) -> Option<(Instant, usize)> {
-        let (queue, lane_index) = (&self.peers[peer], Priority::Bulk as usize);
-        let message = queue.lanes[lane_index]
-            .get_due_message(now)
-            .filter(|_| queue.current_lane != Some(lane_index))?;
-        Some((message.due, message.payload.bytes.len()))
+    /// The priority, the due time and the size of the next message to `peer` that needs a turn. A bulk message needs one to
+    /// begin, and a stored block one for each write. The latter counts as due `now`, so it overtakes no datagram.
+    pub fn peek_paced_message(&self, peer: PeerSlot, now: Instant) -> Option<(Priority, Instant, usize)> {
+        let PeerQueue { lanes: [_, bulk, stored], current_lane, .. } = &self.peers[peer];
+        if *current_lane == Some(Priority::Bulk as usize) {
+            return None;
+        }
+        match bulk.get_due_message(now).filter(|_| *current_lane != Some(Priority::Stored as usize)) {
+            Some(message) => Some((Priority::Bulk, message.due, message.payload.bytes.len())),
+            None => Some((Priority::Stored, now, stored.get_due_message(now)?.payload.bytes.len())),
+        }
     }
 
     /// Drops the bulk messages of `peer` during a [`Starvation`], and returns their number.
@@ -164,23 +168,23 @@ impl SendQueues {
         message_count
     }
 
-    /// Returns the message to write next and whether it is a bulk message, and the same one again until
-    /// `finish_message`. Without `allows_bulk`, no bulk message is returned.
+    /// Returns the message to write next and whether it is paced, and the same one again until `finish_message`. A paced
+    /// message is returned only if `turn` is its priority.
     pub fn select_message(
         &mut self,
         peer: PeerSlot,
-        allows_bulk: bool,
+        turn: Priority,
         now: Instant,
     ) -> Option<(&Payload, bool)> {
         let PeerQueue { lanes, current_lane, .. } = &mut self.peers[peer];
         let has_due_message = |lane: &Lane| lane.get_due_message(now).is_some();
         let lane_index = current_lane.or_else(|| lanes.iter().position(has_due_message))?;
-        let is_bulk = lane_index == Priority::Bulk as usize;
-        if is_bulk && !allows_bulk {
+        let is_paced = lane_index != Priority::Control as usize;
+        if is_paced && lane_index != turn as usize {
             return None;
         }
         *current_lane = Some(lane_index);
-        Some((&lanes[lane_index].messages.front()?.payload, is_bulk))
+        Some((&lanes[lane_index].messages.front()?.payload, is_paced))
     }
 
     pub fn finish_message(&mut self, peer: PeerSlot) {

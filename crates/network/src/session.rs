@@ -16,7 +16,7 @@ const BATCH_FLAG: u32 = 1 << 31;
 /// the buffer, so that a caller who retains it does not retain a much larger one.
 const MIN_MOVED_BYTES: usize = 4 * MAX_READ_BYTES;
 /// The plaintext of one write, which is also the most that a blocked connection holds encrypted.
-const BATCH_BYTES: usize = 64 << 10;
+pub const BATCH_BYTES: usize = 64 << 10;
 /// The size of a read, unless the current frame needs more.
 const MIN_READ_BYTES: usize = 16 << 10;
 pub const MAX_READ_BYTES: usize = 128 << 10;

@@ -6,7 +6,8 @@ use slab::Slab;
 
 use super::{Connection, Engine, SocketId};
 use crate::{
-    fan_out::{MIN_COUNTED_BYTES, Progress},
+    Priority,
+    fan_out::{MIN_COUNTED_BYTES, PACED_PRIORITIES, Progress},
     peer_slot::PeerSlot,
     socket,
 };
@@ -25,23 +26,30 @@ fn read_progress(connections: &mut Slab<Connection>, id: SocketId) -> Option<Pro
 }
 
 impl Engine {
-    /// Returns whether the next bulk message to `peer` may be written now. Otherwise `peer` gets a later turn.
-    pub(super) fn acquire_fan_out_turn(&mut self, peer: PeerSlot, now: Instant) -> bool {
-        let Some((due, MIN_COUNTED_BYTES..)) = self.queues.peek_bulk_message(peer, now) else { return true };
+    /// Returns the priority that may be written to `peer` now, beside control messages. If that holds back a message, `peer` gets a later turn.
+    pub(super) fn acquire_fan_out_turn(&mut self, peer: PeerSlot, now: Instant) -> Priority {
+        let Some((priority, due, byte_count)) = self.queues.peek_paced_message(peer, now) else {
+            return Priority::Bulk;
+        };
         let read_progress = |id| read_progress(&mut self.connections, id);
-        self.peers[peer].is_cross_region
-            || self.fan_out_turn.take() == Some(peer)
-            || self.fan_out.request_turn((peer, due), read_progress, &self.datagrams, now)
+        let has_turn = byte_count < MIN_COUNTED_BYTES
+            || self.peers[peer].is_cross_region
+            || self.fan_out_turn.take() == Some((peer, priority))
+            || self.fan_outs.get_mut(priority).request_turn((peer, due), read_progress, &self.datagrams, now);
+        if has_turn { priority } else { Priority::Control }
     }
 
     pub(super) fn resume_fan_out(&mut self) {
         let now = Instant::now();
-        if self.fan_out.poll_connections(|id| read_progress(&mut self.connections, id), now) {
-            while let Some(peer) = self.fan_out.take_turn(&self.datagrams, now) {
-                self.fan_out_turn = Some(peer);
-                self.write_to_peer(peer);
+        for priority in PACED_PRIORITIES {
+            let read_progress = |id| read_progress(&mut self.connections, id);
+            if self.fan_outs.get_mut(priority).poll_connections(read_progress, now) {
+                while let Some(peer) = self.fan_outs.get_mut(priority).take_turn(&self.datagrams, now) {
+                    self.fan_out_turn = Some((peer, priority));
+                    self.write_to_peer(peer);
+                }
+                self.fan_out_turn = None;
             }
-            self.fan_out_turn = None;
         }
     }
 }

@@ -70,7 +70,7 @@ impl Engine {
             }
             self.drop_queue(peer);
             self.datagrams.remove_peer(peer);
-            self.fan_out.remove_peer(peer);
+            self.fan_outs.remove_peer(peer);
             self.peers.remove(peer.0);
         }
         self.peers_to_write.retain(|peer| !removed.contains(peer));

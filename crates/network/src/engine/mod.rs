@@ -41,11 +41,11 @@ use self::{
     instances::Instance,
 };
 use crate::{
-    Error, Event, NetworkConfig, NetworkStatistics, PeerInfo, PeerVersions,
+    Error, Event, NetworkConfig, NetworkStatistics, PeerInfo, PeerVersions, Priority,
     alpn::SupportedNames,
     control::{Control, Hello},
     datagram::{DatagramTransport, Messages},
-    fan_out::FanOut,
+    fan_out::FanOuts,
     limits::{Limits, Timeouts},
     peer_slot::PeerSlot,
     resolver::Resolver,
@@ -242,9 +242,9 @@ pub struct Engine {
     queues: SendQueues,
     /// The peers whose `needs_write` is set.
     peers_to_write: VecDeque<PeerSlot>,
-    fan_out: FanOut,
+    fan_outs: FanOuts,
     /// The peer whose turn is being served.
-    fan_out_turn: Option<PeerSlot>,
+    fan_out_turn: Option<(PeerSlot, Priority)>,
     ready: VecDeque<SocketId>,
     events: VecDeque<Event>,
     timers: BTreeSet<(Instant, Timer)>,
@@ -318,7 +318,7 @@ impl Engine {
             queues: SendQueues::new(limits.lane_bytes),
             limits,
             peers_to_write: VecDeque::new(),
-            fan_out: FanOut::new(Instant::now()),
+            fan_outs: FanOuts::new(Instant::now()),
             fan_out_turn: None,
             ready: VecDeque::new(),
             events: VecDeque::new(),
@@ -490,7 +490,7 @@ impl Engine {
         let deadlines = [
             self.timers.first().map(|&(time, _)| time),
             datagram_deadline,
-            self.fan_out.get_deadline(),
+            self.fan_outs.get_deadline(),
             deadline,
         ];
         if let Some(time) = deadlines.into_iter().flatten().min()

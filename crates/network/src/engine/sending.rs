@@ -108,7 +108,8 @@ impl Engine {
         let now = Instant::now();
         self.record_transfer(id, peer, now);
         while self.write_records(id)? && self.connections[id].stage == Stage::Open {
-            let (has_turn, mut bulk_bytes) = (is_primary && self.acquire_fan_out_turn(peer, now), 0);
+            let turn = if is_primary { self.acquire_fan_out_turn(peer, now) } else { Priority::Control };
+            let mut paced_bytes = 0;
             let connection = &mut self.connections[id];
             let session = connection.session.as_mut().expect("an open connection has a session");
             let batch = &mut self.write_scratch;
@@ -122,12 +123,12 @@ impl Engine {
                 }
             }
             while is_primary
-                && let Some((message, is_bulk)) =
-                    self.queues.select_message(peer, has_turn && bulk_bytes < MIN_COUNTED_BYTES, now)
+                && let turn = if paced_bytes < MIN_COUNTED_BYTES { turn } else { Priority::Control }
+                && let Some((message, is_paced)) = self.queues.select_message(peer, turn, now)
             {
                 let previous_length = batch.len();
                 let is_complete = session.append_message(batch, message);
-                bulk_bytes += if is_bulk { batch.len() - previous_length } else { 0 };
+                paced_bytes += if is_paced { batch.len() - previous_length } else { 0 };
                 if !is_complete {
                     break;
                 }
@@ -144,7 +145,7 @@ impl Engine {
             connection.stream_active_at = now;
             connection.unconfirmed_since.get_or_insert(now);
             if !self.peers[peer].is_cross_region {
-                self.fan_out.record_write(id, bulk_bytes, &mut self.datagrams, now);
+                self.fan_outs.get_mut(turn).record_write(id, paced_bytes, &mut self.datagrams, now);
             }
         }
         Ok(())

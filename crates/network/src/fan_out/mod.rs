@@ -3,6 +3,9 @@
 //! Each TCP connection has its own congestion window, so a stripe for 15 peers would reach the link at once. A full
 //! queue then drops the ends of messages, and votes, which TCP repairs only after a timeout of 200 ms. So the
 //! connections share one window, and take turns. See `journal/slow-links.md`.
+//!
+//! Stored blocks have a second window, and take a turn for each part. TCP alone would fill the queue with them. In the first
+//! window, a peer with a slow link would hold back the stripes for all others.
 
 mod window;
 
@@ -13,14 +16,39 @@ use std::{
 
 pub use self::window::Progress;
 use self::window::Window;
-use crate::{datagram::DatagramTransport, peer_slot::PeerSlot};
+use crate::{Priority, datagram::DatagramTransport, peer_slot::PeerSlot};
 
 /// A smaller message needs no turn, and is not counted.
 pub const MIN_COUNTED_BYTES: usize = 4 << 10;
 /// The kernel signals no acknowledgement, so the connections are polled while peers wait.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// The priorities that each have a [`FanOut`].
+pub const PACED_PRIORITIES: [Priority; 2] = [Priority::Bulk, Priority::Stored];
+
+/// One [`FanOut`] for each of [`PACED_PRIORITIES`].
+pub struct FanOuts([FanOut; 2]);
+
+impl FanOuts {
+    pub fn new(now: Instant) -> Self {
+        Self(PACED_PRIORITIES.map(|priority| FanOut::new(priority, now)))
+    }
+
+    pub fn get_mut(&mut self, priority: Priority) -> &mut FanOut {
+        &mut self.0[usize::from(priority == Priority::Stored)]
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerSlot) {
+        self.0.iter_mut().for_each(|fan_out| fan_out.waiters.retain(|&(waiter, _)| waiter != peer));
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.0.iter().filter_map(FanOut::get_deadline).min()
+    }
+}
+
 pub struct FanOut {
+    priority: Priority,
     window: Window,
     /// The peers that wait for a turn, each at most once, with the due time of its message.
     waiters: VecDeque<(PeerSlot, Instant)>,
@@ -28,8 +56,8 @@ pub struct FanOut {
 }
 
 impl FanOut {
-    pub fn new(now: Instant) -> Self {
-        Self { window: Window::new(now), waiters: VecDeque::new(), poll_at: now }
+    fn new(priority: Priority, now: Instant) -> Self {
+        Self { priority, window: Window::new(now), waiters: VecDeque::new(), poll_at: now }
     }
 
     /// Returns whether the message to `peer` that is `due` may be written now. Otherwise `take_turn` returns `peer` later.
@@ -41,7 +69,10 @@ impl FanOut {
         now: Instant,
     ) -> bool {
         if self.waiters.is_empty() {
-            self.window.assume_capacity(datagrams.get_capacity());
+            // No round waits for a stored block, so that window can grow from its least size.
+            if self.priority == Priority::Bulk {
+                self.window.assume_capacity(datagrams.get_capacity());
+            }
             if self.window.needs_update(now) {
                 self.window.update_flights(read_progress, false, now);
             }
@@ -56,11 +87,7 @@ impl FanOut {
         false
     }
 
-    pub fn remove_peer(&mut self, peer: PeerSlot) {
-        self.waiters.retain(|&(waiter, _)| waiter != peer);
-    }
-
-    pub fn get_deadline(&self) -> Option<Instant> {
+    fn get_deadline(&self) -> Option<Instant> {
         self.waiters.front().map(|_| self.poll_at)
     }
 

@@ -18,7 +18,7 @@ pub use tiercert_emulator::{ExcessPolicy, Links, Path, Topology};
 use tiercert_emulator::{Stage, Transit};
 
 use self::stream::{Frame, MIN_RETRANSMISSION_TIMEOUT, Segment, Stream};
-use crate::{Network, NetworkStatistics, Priority, fan_out::FanOut};
+use crate::{Network, NetworkStatistics, Priority, fan_out::FanOuts};
 pub use crate::{
     datagram::{DatagramTransport, Output, Route},
     limits::Limits,
@@ -73,9 +73,9 @@ pub struct VirtualNode {
     transport: DatagramTransport,
     /// By recipient.
     streams: BTreeMap<usize, Stream>,
-    fan_out: FanOut,
-    /// By recipient, the bulk messages that wait for a turn, with their times.
-    held_messages: BTreeMap<usize, VecDeque<(Instant, Bytes)>>,
+    fan_outs: FanOuts,
+    /// By recipient and priority, the frames that wait for a turn, with their times.
+    held_frames: BTreeMap<(usize, usize), VecDeque<(Instant, Frame)>>,
     wake_at: Option<Instant>,
     /// The UDP port that others see. Changing it is a NAT rebinding.
     pub port: u16,
@@ -115,8 +115,8 @@ impl VirtualNetwork {
         let create_node = |_| VirtualNode {
             transport: DatagramTransport::new(0, limits, now),
             streams: BTreeMap::new(),
-            fan_out: FanOut::new(now),
-            held_messages: BTreeMap::new(),
+            fan_outs: FanOuts::new(now),
+            held_frames: BTreeMap::new(),
             wake_at: None,
             port: 1,
             paused_until: Duration::ZERO,
@@ -223,8 +223,8 @@ impl VirtualNetwork {
     }
 
     fn schedule_wake(&mut self, node: usize) {
-        let VirtualNode { transport, fan_out, wake_at, .. } = &mut self.nodes[node];
-        let deadline = transport.get_deadline(self.now).into_iter().chain(fan_out.get_deadline()).min();
+        let VirtualNode { transport, fan_outs, wake_at, .. } = &mut self.nodes[node];
+        let deadline = transport.get_deadline(self.now).into_iter().chain(fan_outs.get_deadline()).min();
         if let Some(time) = deadline.filter(|&time| wake_at.is_none_or(|other| time < other)) {
             *wake_at = Some(time);
             self.schedule_event(time, Event::Input(node, Input::Wake));
@@ -329,7 +329,10 @@ impl VirtualNetwork {
     fn handle_frame(&mut self, from: usize, to: usize, frame: Frame) {
         let (time, transport) = (self.get_time(), &mut self.nodes[to].transport);
         match frame {
-            Frame::Message(bytes) => self.arrivals.push((time, from, to, Arrival::Stream(bytes))),
+            Frame::Message(bytes) | Frame::Part { message: Some(bytes), .. } => {
+                self.arrivals.push((time, from, to, Arrival::Stream(bytes)))
+            }
+            Frame::Part { message: None, .. } => {}
             Frame::Batch(bytes) => {
                 let messages = transport.handle_stream_batch(PeerSlot(from), bytes);
                 self.arrivals.extend(messages.map(|bytes| (time, from, to, Arrival::Stream(bytes))));

@@ -18,15 +18,31 @@ const FRAME_OVERHEAD_BYTES: usize = 26;
 
 pub enum Frame {
     Message(Bytes),
+    /// One write of a stored block. The last one has the `message`.
+    Part {
+        byte_count: usize,
+        message: Option<Bytes>,
+    },
     Batch(Bytes),
-    Probe { race_id: u64 },
-    ProbeReply { race_id: u64 },
+    Probe {
+        race_id: u64,
+    },
+    ProbeReply {
+        race_id: u64,
+    },
 }
 
 impl Frame {
+    pub fn get_payload_bytes(&self) -> usize {
+        match self {
+            Self::Message(bytes) | Self::Batch(bytes) => bytes.len(),
+            Self::Part { byte_count, .. } => *byte_count,
+            Self::Probe { .. } | Self::ProbeReply { .. } => 8,
+        }
+    }
+
     fn get_wire_bytes(&self) -> usize {
-        FRAME_OVERHEAD_BYTES
-            + if let Self::Message(bytes) | Self::Batch(bytes) = self { bytes.len() } else { 8 }
+        FRAME_OVERHEAD_BYTES + self.get_payload_bytes()
     }
 }
 
