@@ -311,9 +311,9 @@ fn two_byzantine_validators_certify_no_block_that_is_proposed_over_one_way_links
         }
     }));
     simulation.run_for(10 * SECOND).unwrap();
-    for signers in votes.take().into_values() {
-        assert!(signers.count() < 5, "a block of the outage has a certificate: {signers:?}");
-    }
+    let certified_count = votes.take().into_values().filter(|signers| signers.count() >= 5).count();
+    assert_no_regression("certified_count", certified_count as u64, 1);
+    assert_eq!(certified_count, 0, "a block of the outage has a certificate");
 }
 
 /// No proposer reaches an aggregator with its confirmation. A survey would start only after a timeout.
@@ -402,5 +402,6 @@ fn rotating_partition_finalizes_no_block() {
         simulation.run_for(SECOND).unwrap();
     }
     let block_count = simulation.get_chain().iter().filter(|block| block.header.slot > slot).count();
+    assert_no_regression("block_count", block_count as u64, 30);
     assert!(block_count == 0, "{block_count} blocks became final without a quorum at any instant");
 }

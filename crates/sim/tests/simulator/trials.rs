@@ -1,6 +1,7 @@
 //! Runs one scenario on many seeds in parallel, and compares its figures with their limits.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering},
 };
@@ -9,9 +10,23 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tiercert_sim::ProcessId;
 
-use crate::support::TestResult;
+use crate::support::{TestResult, assert_no_regression};
 
 const MAX_THREAD_COUNT: usize = 20;
+
+/// The names of figures, each with its upper bound.
+type Bounds = &'static [(&'static str, u64)];
+
+thread_local! {
+    static KNOWN_MISSES: Cell<Option<Bounds>> = const { Cell::new(None) };
+}
+
+/// Runs the body of a `should_panic` test. In each [`run_trials`] of `test`, only the figures in `bounds` may miss their
+/// limits, and none may exceed its bound.
+pub fn bound_known_misses(bounds: Bounds, test: impl FnOnce()) {
+    KNOWN_MISSES.set(Some(bounds));
+    test();
+}
 
 /// One run of a scenario.
 pub struct Trial {
@@ -58,12 +73,20 @@ pub fn run_trials(seed_count: u64, scenario: impl Fn(&mut Trial) -> TestResult +
     });
     assert!(!results.is_empty(), "the scenario recorded no figure");
     results.sort_unstable();
-    let mut miss_count = 0;
+    let (mut miss_count, mut worst_figures) = (0, Vec::new());
     for rows in results.chunk_by(|first, second| first.0 == second.0) {
         let ((name, limit), median, worst) = (rows[0].0, rows[rows.len() / 2].1, rows[rows.len() - 1].1);
         let misses: Vec<_> = rows.iter().filter(|row| row.1 > limit).map(|row| row.2).collect();
         println!("{name}: limit {limit}, median {median}, worst {worst}, seeds that miss {misses:?}");
         miss_count += misses.len();
+        worst_figures.push((name, worst, limit));
+    }
+    if let Some(bounds) = KNOWN_MISSES.take() {
+        for (name, worst, limit) in worst_figures {
+            let bound = bounds.iter().find(|(other, _)| *other == name).map_or(limit, |(_, bound)| *bound);
+            assert_no_regression(name, worst, bound);
+        }
+        KNOWN_MISSES.set((miss_count == 0).then_some(bounds));
     }
     assert_eq!(miss_count, 0, "misses in {seed_count} seeds");
 }

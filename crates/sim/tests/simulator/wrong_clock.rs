@@ -63,7 +63,13 @@ fn finality_resumes_after_all_clocks_were_one_hour_ahead() {
     }
     let block_count = simulation.get_chain().len();
     simulation.run_for(45 * SECOND).unwrap();
-    assert!(simulation.get_chain().len() > block_count, "no block became final after the correction");
+    let has_resumed = simulation.get_chain().len() > block_count;
+    // The clocks now skip to 5 s before the time that they had reached.
+    let offset_us = 3_600_000_000 - 54 * SECOND as i64;
+    simulation.processes.iter_mut().for_each(|process| process.clock_offset_us = offset_us);
+    let recovery_us = simulation.wait_for_new_block(&[0], Level::Full, 600 * SECOND).unwrap();
+    assert_no_regression("recovery_s", recovery_us / SECOND, 10);
+    assert!(has_resumed, "no block became final after the correction");
 }
 
 /// All clocks start 6 s behind, and the first `corrected_count` are then corrected.
