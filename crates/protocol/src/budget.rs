@@ -26,6 +26,9 @@ const SERIAL_POINT_US: u64 = 1400;
 const BATCHED_POINT_US: u64 = 100;
 /// Decoding and hashing a small transaction, and adding it to the pool and removing it.
 const TRANSACTION_US: u64 = 3;
+/// A validator serves this many copies of each final block beyond its constant budget, so that no load outruns a catch-up. Two
+/// children in the tree of a host then each get twice the rate of the chain.
+const CHAIN_RATE_FACTOR: u64 = 4;
 /// Smaller messages are never charged to [`Account::Unneeded`].
 pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
 
@@ -36,7 +39,7 @@ pub enum Account {
     Invalid,
     /// Requests with small answers.
     Requests,
-    /// Requests for blocks and stripes: 25 MB/s.
+    /// Requests for blocks and stripes: 25 MB/s, and `CHAIN_RATE_FACTOR` times the rate of the chain.
     Transfers,
     /// Large messages that were rejected or held. A refused peer's large messages are dropped unread.
     Unneeded,
@@ -125,6 +128,11 @@ impl Budget {
         *self.update_ledger(account, now_us).debts_us.entry(peer).or_default() += cost_us.max(1);
     }
 
+    pub fn record_final_block(&mut self, body_bytes: usize) {
+        let credit_us = CHAIN_RATE_FACTOR * body_bytes as u64 / BYTES_PER_US;
+        self.ledgers[Account::Transfers as usize].repay_debts(credit_us, credit_us);
+    }
+
     pub fn charge_invalid_input(&mut self, peer: ValidatorIndex, now_us: u64) {
         self.charge_work(Account::Invalid, peer, INVALID_INPUT_US, now_us);
     }
@@ -204,6 +212,23 @@ mod tests {
             assert_eq!(refusal_count, 0, "beside {greedy_count} peers");
             assert!((10 * SECOND..12 * SECOND).contains(&total_us), "{greedy_count} peers got {total_us} us");
         }
+    }
+
+    /// The peer asks for a block every 10 ms, and the chain adds one every 500 ms.
+    #[test]
+    fn catch_up_is_served_at_a_multiple_of_the_rate_of_the_chain() {
+        const BLOCK_BYTES: usize = 30_000_000;
+        let (mut budget, peer, mut served_count) = (Budget::default(), ValidatorIndex(0), 0);
+        for now_us in (0..100 * SECOND).step_by(10_000) {
+            if now_us % 500_000 == 0 {
+                budget.record_final_block(BLOCK_BYTES);
+            }
+            if !budget.is_refused(Account::Transfers, peer, now_us) {
+                budget.charge_work(Account::Transfers, peer, get_message_cost_us(BLOCK_BYTES), now_us);
+                served_count += 1;
+            }
+        }
+        assert!((3 * 200..5 * 200).contains(&served_count), "{served_count} blocks for 200 new ones");
     }
 
     #[test]

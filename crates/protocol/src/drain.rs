@@ -9,16 +9,17 @@
 //! sending it later is no different from a delay in the network.
 
 mod objections;
+mod trial_quorum;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::seq::IteratorRandom;
 use tiercert_consensus::VotePermit;
 use tiercert_types::{
-    DrainError, DrainState, Health, Height, NotReadyReason, Statement, ValidatorIndex, View,
+    Bitmap, DrainError, DrainState, Health, Height, NotReadyReason, Statement, ValidatorIndex, View,
 };
 
-use self::objections::Objections;
+use self::{objections::Objections, trial_quorum::TrialQuorum};
 use crate::{
     agreement::Permit,
     chain::Chain,
@@ -37,6 +38,8 @@ const TRIAL_BLOCK_COUNT: u64 = 4;
 const MIN_RATE_PERCENT: u64 = 90;
 /// Roles end about 8 views after the last commit vote. Faulty proposers can prevent that, and must not prevent the trial.
 const MAX_RELEASE_VIEW_COUNT: u64 = 24;
+/// In each view, the trial is announced to this many signers that no survey lists. Each may take a handshake.
+const MAX_UNLISTED_COUNT: usize = 4;
 /// More than the windows of the chain let a validator cast without any certificate.
 const MAX_WITHHELD_COUNT: usize = 256;
 
@@ -75,11 +78,13 @@ impl Counter {
 
 /// What a drain needs to know of the other parts.
 #[derive(Clone, Copy)]
-pub struct ServiceStatus {
+pub struct ServiceStatus<'a> {
     /// The monotonic time until which the latest blocks are shown to be recent.
     pub ready_until_us: u64,
     /// Whether a transaction of this validator's clients is neither final nor expired.
     pub has_pending_transactions: bool,
+    /// The validators that have lately signed in a survey that they can vote.
+    pub voters: &'a Bitmap,
 }
 
 #[derive(Default)]
@@ -99,6 +104,7 @@ pub struct Drain {
     informed_peers: BTreeSet<ValidatorIndex>,
     /// To the trials of peers.
     objections: Objections,
+    quorum: TrialQuorum,
 }
 
 /// The time between two blocks of a healthy chain. A view takes three hops, which may exceed a short interval.
@@ -140,7 +146,7 @@ impl Drain {
             tracing::info!("draining: the validator releases its roles, and then withholds its votes");
             let last_view = chain.get_view() + MAX_RELEASE_VIEW_COUNT;
             self.phase = Some(Phase::Releasing { roles: RoleRelease::default(), last_view });
-            self.error = None;
+            (self.error, self.quorum) = Default::default();
             self.informed_peers.clear();
         }
     }
@@ -183,6 +189,10 @@ impl Drain {
         if self.get_state() == Some(DrainState::Draining) {
             self.resume_voting(DrainError::PeerNotReady { peer: sender }, outbox);
         }
+    }
+
+    pub fn handle_missing_surveys(&mut self, sender: ValidatorIndex) {
+        self.quorum.record_unreliable_peer(sender);
     }
 
     pub fn get_state(&self) -> Option<DrainState> {
@@ -247,9 +257,26 @@ impl Drain {
 
     pub fn poll(&mut self, service: ServiceStatus, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         let now_us = context.now.monotonic_us;
-        self.proven_view.record_value(chain.get_tree().get_highest_view().0, now_us);
+        let view = chain.get_tree().get_highest_view();
+        if view.0 > self.proven_view.value
+            && let Some(Phase::Trial { .. }) = self.phase
+            && let Some(proof) = chain.get_tree().get_prepare_proof(view)
+        {
+            let signers = &proof.aggregate.signers;
+            self.quorum.record_signers(signers);
+            // In a large set, a peer that gets no surveys may send this validator no message either.
+            let is_unlisted =
+                |signer: &_| !service.voters.contains(*signer) && !self.informed_peers.contains(signer);
+            let unlisted = signers.iter_validators().filter(is_unlisted);
+            for signer in unlisted.sample(&mut context.create_rng(0), MAX_UNLISTED_COUNT) {
+                self.inform_peer(signer, outbox);
+            }
+        }
+        self.proven_view.record_value(view.0, now_us);
         self.saved_height.record_value(chain.get_highest_saved().0, now_us);
-        let Some(phase) = self.phase else { return self.objections.poll(service.ready_until_us, outbox) };
+        let Some(phase) = self.phase else {
+            return self.objections.poll(service.ready_until_us, !service.voters.is_empty(), outbox);
+        };
         if matches!(phase, Phase::Trial { .. } | Phase::Finishing { .. }) {
             self.pull_certificates(chain, context, outbox);
         }
@@ -340,6 +367,7 @@ impl Drain {
                 if block_count < min_count {
                     return Err(DrainError::LowRate { block_count, min_count });
                 }
+                self.quorum.check_signers(context.config.threshold)?;
                 Phase::Finishing { last_height: chain.get_preliminary_height() }
             }
             Phase::Finishing { .. } if service.has_pending_transactions => {

@@ -91,6 +91,9 @@ impl Ingress<'_> {
             if let Message::Final { proof, .. } = &message {
                 self.fetcher.record_arrival(sender, proof.block_id.height, self.chain, context);
             }
+            if message.has_pausable_stripes() {
+                self.fetcher.stripe_pause.record_stripes(sender, outbox);
+            }
             if let Some(goal) = Goal::for_result(&message) {
                 self.results.record_delivery(sender, goal, outbox);
             }
@@ -306,6 +309,7 @@ impl Ingress<'_> {
             Message::FinalAcknowledgement { from_height } => Message::FinalAcknowledgement { from_height },
             Message::HeightQuery { height, reason } => Message::HeightQuery { height, reason },
             Message::StoredHeights { first, last } => Message::StoredHeights { first, last },
+            Message::StripePause { is_paused } => Message::StripePause { is_paused },
             Message::BlockRequest { block_hash, ancestor_count } => {
                 Message::BlockRequest { block_hash, ancestor_count }
             }
@@ -342,6 +346,7 @@ impl Ingress<'_> {
             Message::DrainAnnouncement => Message::DrainAnnouncement,
             Message::DrainObjection => Message::DrainObjection,
             Message::Endorsement { block_hash } => Message::Endorsement { block_hash },
+            Message::MissingSurveys => Message::MissingSurveys,
             Message::Progress(progress) => Message::Progress(progress),
             Message::RecoveryRequest { nonce } => Message::RecoveryRequest { nonce },
             Message::EvidenceRequest(request) => Message::EvidenceRequest(request),

@@ -478,6 +478,12 @@ pub enum Message<C: Clone = Certificate, F = FullProof, B = BlockParts> {
     Endorsement {
         block_hash: Hash,
     },
+    /// Begins or ends a time in which the sender fetches stored blocks, and needs no stripes.
+    StripePause {
+        is_paused: bool,
+    },
+    /// To a draining validator: no survey reaches the sender, so no quorum should depend on it.
+    MissingSurveys,
 }
 
 pub type VerifiedProposal = Proposal<Verified<Certificate>>;
@@ -514,6 +520,15 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
         match (self, hint) {
             (Self::Certificate(_) | Self::Full(_), Some(hint)) => encode(&(self, hint)).into(),
             _ => self.encode(),
+        }
+    }
+
+    /// Whether [`Message::StripePause`] withholds it. A copied proposal is too small to matter.
+    pub fn has_pausable_stripes(&self) -> bool {
+        match self {
+            Self::Stripes { proposal, stripes, .. } => !stripes.is_empty() && !proposal.layout.is_copied(),
+            Self::Lane(LaneMessage::Stripes(message)) => !message.stripes.is_empty(),
+            _ => false,
         }
     }
 

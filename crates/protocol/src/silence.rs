@@ -11,6 +11,7 @@ pub fn restrict_message(message: VerifiedMessage, is_loopback: bool) -> Option<V
         | Message::StripeRequest { .. }
         | Message::BlockRequest { .. }
         | Message::FinalRequest { .. }
+        | Message::StripePause { .. }
         | Message::HeightQuery { .. }
         | Message::Probe { .. }
         | Message::ClockRequest { .. }

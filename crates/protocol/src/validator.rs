@@ -557,6 +557,7 @@ impl Validator {
             if let Some(block) = chain.deliver_preliminary() {
                 self.freshness.record_final(&block, chain, &self.context);
                 self.system_data.record_final(&block);
+                self.budget.record_final_block(block.body.len());
                 self.transactions.remove_final(&block, chain, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);
             }
@@ -682,7 +683,7 @@ impl Validator {
         self.transactions.poll(readiness, chain, context, outbox);
         let predict_block_limit = || self.transactions.lanes.get_max_system_bytes(&self.proposals, context);
         self.system_data.poll(predict_block_limit, chain, context, outbox);
-        self.proposals.poll(chain, context, outbox);
+        self.proposals.poll(self.fetcher.stripe_pause.is_active(), chain, context, outbox);
         self.overlay.prepare_next_views(
             || self.transactions.lanes.list_peers(chain, context),
             chain,
@@ -770,6 +771,7 @@ impl Validator {
         let service = ServiceStatus {
             ready_until_us: self.readiness.get_ready_until_us(),
             has_pending_transactions: self.transactions.get_count() > 0,
+            voters: self.surveys.get_voters(),
         };
         self.drain.poll(service, &self.chain, &self.context, &mut self.outbox);
         self.health = Health { vote_log, ..self.readiness.get_health().clone() };

@@ -33,6 +33,10 @@ pub enum DrainError {
          agree and keep up"
     )]
     ResultsOverdue { block_count: u64 },
+    #[error(
+        "without the validator, the quorum needed validator {peer}, which reported that no survey reaches it"
+    )]
+    UnreliablePeer { peer: ValidatorIndex },
     #[error("the drain was cancelled")]
     Cancelled,
     #[error("the validator set changed during the trial")]

@@ -30,7 +30,7 @@ impl Windows<'_> {
     }
 
     /// The blocks of 4 s, within limits: 8 at the default interval.
-    fn get_max_backlog(&self) -> u64 {
+    pub fn get_max_backlog(&self) -> u64 {
         (4000 / self.config.slots.interval_ms).clamp(8, 24)
     }
 

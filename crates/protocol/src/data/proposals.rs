@@ -258,9 +258,9 @@ impl Proposals {
     }
 
     /// Announces complete bodies, and pulls the overdue stripes of the current view on and of proven blocks.
-    pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(&mut self, are_stripes_paused: bool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         // On a slow link, a pull would only compete with the catch-up that fetches the block anyway.
-        let is_fetched = chain.get_windows().is_lagging() && self.is_link_slow;
+        let is_fetched = are_stripes_paused || (chain.get_windows().is_lagging() && self.is_link_slow);
         for (key, assembly) in &mut self.assemblies {
             assembly.poll_sending(context, outbox);
             assembly.announce_body(context, outbox);

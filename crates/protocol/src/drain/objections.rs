@@ -6,7 +6,10 @@
 //!
 //! A faulty peer can thereby fail every trial. That stops nothing but the command, whose error names the peer.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use tiercert_types::ValidatorIndex;
 
@@ -20,6 +23,8 @@ const MAX_FAILURE_AGE_US: u64 = 20_000_000;
 pub struct Objections {
     /// The peers that have announced a trial, with the monotonic times of that and of its latest end.
     trials: BTreeMap<ValidatorIndex, Range<u64>>,
+    /// Those that have been told that no survey reaches this validator.
+    warned_peers: BTreeSet<ValidatorIndex>,
     /// The monotonic time at which the last readiness of this validator ends or ended.
     ready_until_us: Option<u64>,
 }
@@ -27,14 +32,19 @@ pub struct Objections {
 impl Objections {
     pub fn record_trial(&mut self, peer: ValidatorIndex, period_us: Range<u64>) {
         self.trials.insert(peer, period_us);
+        self.warned_peers.remove(&peer);
     }
 
-    pub fn poll(&mut self, ready_until_us: u64, outbox: &mut Outbox) {
+    pub fn poll(&mut self, ready_until_us: u64, has_survey_result: bool, outbox: &mut Outbox) {
         let now_us = outbox.timers.now.monotonic_us;
         if now_us < ready_until_us {
             self.ready_until_us = Some(ready_until_us);
         }
         self.trials.retain(|_, period_us| now_us < period_us.end);
+        if !has_survey_result && self.ready_until_us.is_some() && !self.trials.is_empty() {
+            let peers = self.trials.keys().copied().filter(|&peer| self.warned_peers.insert(peer));
+            outbox.send(peers, Message::MissingSurveys);
+        }
         if let Some(ready_until_us) = self.ready_until_us.filter(|_| !self.trials.is_empty())
             && outbox.timers.poll(ready_until_us)
         {

@@ -21,6 +21,7 @@ pub mod goal;
 pub mod links;
 pub mod outbox;
 mod own_votes;
+pub mod paused_peers;
 mod prober;
 pub mod relays;
 mod report;

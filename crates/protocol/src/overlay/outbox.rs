@@ -11,6 +11,7 @@ use super::{
     commit_gate::{CommitGate, HeldMessage, get_signed_block},
     failures::Failure,
     goal::Goal,
+    paused_peers::PausedPeers,
 };
 use crate::{
     config::Config,
@@ -59,6 +60,7 @@ pub struct Outbox {
     /// Whether the validator sends only what [`restrict_message`] allows.
     pub is_silent: bool,
     pub commit_gate: CommitGate,
+    pub paused_peers: PausedPeers,
     /// Holds the deadline of the present pass over the parts.
     pub timers: Timers,
 }
@@ -73,6 +75,7 @@ impl Outbox {
             is_overdue: false,
             is_silent: false,
             commit_gate: CommitGate::default(),
+            paused_peers: PausedPeers::default(),
             timers: Timers::new(now),
         }
     }
@@ -89,7 +92,11 @@ impl Outbox {
         select_hint: impl FnOnce() -> Option<Hint>,
     ) {
         let (mut seen, mut peers) = (Bitmap::new(self.config.validator_count), Vec::new());
+        let (is_pausable, now_us) = (message.has_pausable_stripes(), self.timers.now.monotonic_us);
         for recipient in recipients {
+            if is_pausable && self.paused_peers.contains(recipient, now_us) {
+                continue;
+            }
             if !seen.contains(recipient) && recipient != self.config.index {
                 peers.push(recipient);
             }

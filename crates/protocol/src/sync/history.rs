@@ -90,9 +90,19 @@ impl HistoryFetcher {
         None
     }
 
-    /// The lowest consecutive heights up to `target_height` that are neither held nor requested.
-    fn find_gap(&self, target_height: Height, chain: &Chain) -> Option<RangeInclusive<Height>> {
-        let is_free = |&height: &Height| self.lacks(height, chain) && !self.transfers.is_requested(height);
+    /// The lowest consecutive heights up to `target_height` that are neither held nor requested. Those of a slow answer count
+    /// only if `allows_duplicates`.
+    fn find_gap(
+        &self,
+        target_height: Height,
+        allows_duplicates: bool,
+        chain: &Chain,
+    ) -> Option<RangeInclusive<Height>> {
+        let is_free = |&height: &Height| {
+            self.lacks(height, chain)
+                && !self.transfers.is_requested(height)
+                && (allows_duplicates || !self.transfers.is_arriving(height))
+        };
         let first = (chain.get_full_height() + 1).iter_through(target_height).find(is_free)?;
         let count = self.transfers.get_batch_length();
         let last = first.iter_through(target_height).take(count).take_while(is_free).last()?;
@@ -122,10 +132,13 @@ impl HistoryFetcher {
                 return;
             }
         }
+        self.transfers.assume_block_bytes(chain.get_tree().get_root().body.len());
         let position = Position { full_height, target_height, received_bytes: self.received_bytes };
         neighbours.poll_catch_up(position, self.transfers.get_overdue_peers(), chain, context, outbox);
         while self.transfers.has_request_capacity(MAX_REQUEST_COUNT)
-            && let Some(heights) = self.find_gap(target_height, chain)
+            && let Some(heights) = [false, true]
+                .into_iter()
+                .find_map(|allows_duplicates| self.find_gap(target_height, allows_duplicates, chain))
             && let signers = chain.get_holders(*heights.start())
             && let holders =
                 neighbours.find_holders(*heights.start(), self.transfers.get_overdue_peers(), chain, context)

@@ -5,11 +5,15 @@ mod host_tree;
 mod neighbours;
 mod pending;
 mod repair;
+mod stripe_pause;
 mod transfers;
 
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
-use self::{history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair};
+use self::{
+    history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair,
+    stripe_pause::StripePause,
+};
 pub use self::{pending::ViewStatus, transfers::StoredBlock};
 use crate::{
     chain::Chain,
@@ -24,6 +28,7 @@ pub struct Fetcher {
     history: HistoryFetcher,
     repair: Repair,
     pub neighbours: Neighbours,
+    pub stripe_pause: StripePause,
 }
 
 impl Fetcher {
@@ -96,6 +101,7 @@ impl Fetcher {
         if !awaits_stripes {
             self.history.poll(self.pending.source, &mut self.neighbours, chain, context, outbox);
         }
+        self.stripe_pause.poll(&self.history, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
             self.repair.poll(&mut self.neighbours, chain, context, outbox);
         }

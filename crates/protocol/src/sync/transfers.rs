@@ -107,6 +107,9 @@ impl BlockDurations {
 #[derive(Default)]
 pub struct Transfers {
     requests: Vec<Request>,
+    /// The last acknowledged request to each peer that was given up. It is open again if its answer turns out to be only late,
+    /// so that the rest of that answer is not requested from the same peer again.
+    abandoned: BTreeMap<ValidatorIndex, Request>,
     /// The peers that completed their last request.
     responsive_peers: Vec<ValidatorIndex>,
     /// The peers that still send answers to closed requests. A new request would wait behind those answers, time
@@ -146,6 +149,7 @@ impl Transfers {
         (self.timeout_count, self.backoff_level, self.appended_bytes) = (0, 0, 0);
         (self.batch_length, self.was_host_slow) = (None, false);
         self.overdue_peers.clear();
+        self.abandoned.clear();
         self.used_remote_peers.clear();
     }
 
@@ -154,8 +158,18 @@ impl Transfers {
         self.requests.iter().any(|request| !request.is_overdue && request.heights.contains(&height))
     }
 
+    /// Whether `height` is in a request whose answer has begun, however slowly.
+    pub fn is_arriving(&self, height: Height) -> bool {
+        self.requests.iter().any(|request| request.received_count > 0 && request.heights.contains(&height))
+    }
+
     pub fn is_requested_from(&self, peer: ValidatorIndex, height: Height) -> bool {
         self.requests.iter().any(|request| request.covers(peer, height))
+    }
+
+    /// Has an effect only until the first block arrives.
+    pub fn assume_block_bytes(&mut self, byte_count: usize) {
+        self.block_bytes.get_or_insert(byte_count);
     }
 
     /// The blocks of the next request, which fit into one answer.
@@ -188,6 +202,10 @@ impl Transfers {
     ) {
         let expected_us = self.durations.get_latest_us().max(context.timeouts.pull_us);
         let now_us = context.now.monotonic_us;
+        if let Some(request) = self.abandoned.remove(&sender).filter(|request| request.covers(sender, height))
+        {
+            self.requests.insert(0, request);
+        }
         match self.requests.iter_mut().find(|request| request.covers(sender, height)) {
             // The range shrinks, so a peer cannot keep its request open by repeating a block.
             Some(request) if is_duplicate => {
@@ -312,8 +330,11 @@ impl Transfers {
             }
             if !request.is_overdue || !timers.poll(end_us) {
                 self.requests.push(request);
-            } else if request.is_acknowledged && request.backoff_level >= self.backoff_level {
-                self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+            } else if request.is_acknowledged {
+                if request.backoff_level >= self.backoff_level {
+                    self.backoff_level = (self.backoff_level + 1).min(MAX_BACKOFF_LEVEL);
+                }
+                self.abandoned.insert(request.peer, request);
             }
         }
     }

@@ -8,8 +8,8 @@ use crate::{
     budget::{Account, get_message_cost_us},
     ingress::Ingress,
     message::{
-        Condition, EvidenceRequest, Hop, MAX_ANSWER_BLOCKS, Message, RecoveryResponse, SignedEvidence,
-        VerifiedMessage,
+        Condition, EvidenceRequest, Hop, LaneMessage, MAX_ANSWER_BLOCKS, Message, RecoveryResponse,
+        SignedEvidence, VerifiedMessage,
     },
     overlay::{confirmation::Confirmation, goal::Goal},
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
@@ -87,6 +87,13 @@ impl Validator {
         {
             outbox.commit_gate.record_share_sender(sender);
         }
+        if matches!(
+            message,
+            Message::StripeRequest { is_query: false, .. }
+                | Message::Lane(LaneMessage::StripeRequest { is_query: false, .. })
+        ) {
+            outbox.paused_peers.remove(sender);
+        }
         match message {
             Message::Final { block, proof } => {
                 self.fetcher.handle_stored_block(sender, (block, proof), chain, &mut self.log, context)
@@ -130,6 +137,10 @@ impl Validator {
             Message::StoredHeights { first, last } => {
                 self.fetcher.neighbours.handle_announcement(sender, first..=last, context)
             }
+            Message::StripePause { is_paused: true } => {
+                outbox.paused_peers.insert(sender, context.now.monotonic_us)
+            }
+            Message::StripePause { is_paused: false } => outbox.paused_peers.remove(sender),
             Message::BlockRequest { block_hash, ancestor_count } => {
                 serve_blocks(sender, block_hash, ancestor_count, chain, outbox)
             }
@@ -169,6 +180,7 @@ impl Validator {
             Message::Shutdown => overlay.handle_shutdown(sender, chain),
             Message::DrainAnnouncement => self.drain.handle_announcement(sender, context),
             Message::Endorsement { block_hash } => self.endorsements.handle_endorsement(sender, block_hash),
+            Message::MissingSurveys => self.drain.handle_missing_surveys(sender),
             Message::DrainObjection => self.drain.handle_objection(sender, outbox),
             Message::Probe { sent_at_us } => outbox.send(
                 [sender],

@@ -5,20 +5,28 @@ use std::time::Duration;
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::Message;
-use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Traffic, Violation};
-use tiercert_types::{Level, State, development::Faults};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
+use tiercert_types::{Height, Level, Parameters, Refusal, State, development::Faults, get_fault_bound};
 
 use crate::{
+    admission::build_four_regions,
     load::{LARGE_BYTES, MEDIUM_BYTES, Run, Sender},
     packets::start_on_links,
     support::*,
-    trials::{Trial, run_trials},
+    trials::{Trial, bound_known_misses, run_trials},
 };
 
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 const PAYLOAD_BYTES: usize = 20_000;
 const LINK_BYTES_PER_SECOND: u64 = 6_000_000;
+const CATCH_UP_TIME: &str = "time to catch up (s)";
+const FINAL_LAG: &str = "heights behind at the end";
 const QUEUE_POLICY: ExcessPolicy = ExcessPolicy::Queue(Duration::from_millis(50));
+
+/// The heights by which `process` is behind the chain.
+fn get_lag(simulation: &Simulation, process: ProcessId) -> u64 {
+    Height(simulation.get_chain().len() as u64).distance_from(simulation.get_height(process, Level::Full))
+}
 
 /// Submits 2 MB a second.
 fn run_with_load(simulation: &mut Simulation, duration_us: u64) -> TestResult {
@@ -166,9 +174,15 @@ fn late_answers_do_not_congest_slow_links() -> TestResult {
 }
 
 /// The only validator of a region is down for 20 s, and must then catch up while the load continues. `mbit_s` is its link.
-fn check_catch_up_on_links(
+fn check_catch_up_on_links(link: (u64, f64, bool), load_bytes_per_second: u64, limit_s: u64) {
+    check_catch_up_with_cap(link, load_bytes_per_second, None, limit_s);
+}
+
+/// Likewise, but with `max_block_bytes` the others restart with that value after the outage.
+fn check_catch_up_with_cap(
     (mbit_s, loss_probability, uses_datagrams): (u64, f64, bool),
     load_bytes_per_second: u64,
+    max_block_bytes: Option<usize>,
     limit_s: u64,
 ) {
     const LAGGING: usize = 4;
@@ -182,13 +196,18 @@ fn check_catch_up_on_links(
         if !uses_datagrams {
             run.simulation.network.packet_network.as_mut().unwrap().block_datagrams();
         }
+        if let Some(max_block_bytes) = max_block_bytes {
+            run.simulation.change_parameters(Parameters { max_block_bytes, ..Parameters::default() });
+            (0..LAGGING).for_each(|process| run.simulation.start(process));
+        }
         run.simulation.start(LAGGING);
         let mut elapsed_s = 0;
         while elapsed_s <= limit_s && run.simulation.get_state(LAGGING) != Some(State::Ready) {
             run.apply_load(&senders, 1)?;
             elapsed_s += 1;
         }
-        run.trial.record_figure("time to catch up (s)", elapsed_s, limit_s);
+        run.trial.record_figure(CATCH_UP_TIME, elapsed_s, limit_s);
+        run.trial.record_figure(FINAL_LAG, get_lag(&run.simulation, LAGGING), 8);
         Ok(())
     });
 }
@@ -218,7 +237,7 @@ fn record_catch_up(run: &mut Run, process: usize, limit_s: u64, pause_limit_s: u
         pause_s = if run.simulation.get_height(process, Level::Full) > height { 0 } else { pause_s + 1 };
         run.trial.record_figure("longest pause (s)", pause_s, pause_limit_s);
     }
-    run.trial.record_figure("time to catch up (s)", elapsed_s, limit_s);
+    run.trial.record_figure(CATCH_UP_TIME, elapsed_s, limit_s);
     Ok(())
 }
 
@@ -275,10 +294,11 @@ fn check_restart_without_limit(outage_s: u64) {
         run.apply_load(&senders, 20)?;
         run.simulation.start(4);
         run.simulation.drop_traffic(&[0, 1, 2, 3], &[4], &[Traffic::Blocks], outage_s * SECOND);
-        run.apply_load(&senders, 20 + 3 * outage_s)?;
-        let is_ready = run.simulation.get_state(4) == Some(State::Ready);
-        run.trial.record_figure("runs that end without readiness", (!is_ready).into(), 0);
-        Ok(())
+        let bytes_per_second = run.apply_load(&senders, 20 + 3 * outage_s)?;
+        assert_eq!(run.simulation.get_state(4), Some(State::Ready));
+        let load_percent = 100 * bytes_per_second / senders[0].bytes_per_second;
+        run.trial.record_figure("percent below the load", 100u64.saturating_sub(load_percent), 5);
+        run.finish_without_refusal(1500)
     });
 }
 
@@ -293,7 +313,6 @@ fn one_slow_sample_of_a_catch_up_does_not_limit_the_blocks() {
     check_restart_without_limit(6);
 }
 
-/// The outage outlasts the wait for the first block, so the blocks are limited. Its link then proves fast enough for the load.
 #[test]
 fn catch_up_that_recovers_from_an_outage_leaves_no_limit() {
     run_trials(2, |trial| {
@@ -326,20 +345,24 @@ fn region_catches_up_at_the_peak_load_despite_packet_loss() {
 #[test]
 #[should_panic(expected = "misses in")]
 fn region_catches_up_at_the_peak_load_with_udp_blocked() {
-    check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20);
+    bound_known_misses(&[(CATCH_UP_TIME, 21), (FINAL_LAG, 70)], || {
+        check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20)
+    });
 }
 
-/// A known issue: `journal/bug-region-never-catches-up-over-tcp.md`. TCP carries no more than the smallest blocks add.
+/// A known issue: `journal/bug-region-never-catches-up-over-tcp.md`. TCP carries hardly more than the chain adds.
 #[test]
 #[should_panic(expected = "misses in")]
 fn region_catches_up_at_the_ordinary_load_with_udp_blocked_and_heavy_loss() {
-    check_catch_up_on_links((1000, 0.02, false), 250_000, 120);
+    bound_known_misses(&[(CATCH_UP_TIME, 121), (FINAL_LAG, 180)], || {
+        check_catch_up_on_links((1000, 0.02, false), 250_000, 120)
+    });
 }
 
-/// Four TCP connections carry about 1.2 MB/s here. The gap is 70 MB, and the smallest blocks add 0.3 MB/s.
+/// Four TCP connections carry about 1.2 MB/s here. The gap is 52 MB, and the capped chain adds 0.3 MB/s.
 #[test]
-fn region_that_is_slower_than_the_chain_catches_up_under_smaller_blocks() {
-    check_catch_up_on_links((1000, 0.001, false), 2_600_000, 180);
+fn region_that_is_slower_than_the_chain_catches_up_under_a_cap() {
+    check_catch_up_with_cap((1000, 0.001, false), 2_600_000, Some(128 << 10), 180);
 }
 
 /// Returns the bytes per second of 10 s of load, `delay_s` after the only validator of a region restarts far behind.
@@ -378,6 +401,72 @@ fn region_that_catches_up_quickly_or_not_at_all_does_not_limit_the_load() {
 #[test]
 fn validator_catches_up_on_a_link_of_five_times_the_payload_rate() {
     check_catch_up_on_links((6, 0.0, true), 150_000, 30);
+}
+
+/// One of four regions has links of half the load. After 20 s another region fails, so every quorum needs the slow one.
+fn start_with_needed_slow_region(trial: &mut Trial, max_block_bytes: usize) -> Result<Run<'_>, Violation> {
+    let mut config = build_four_regions(16);
+    config.parameters.max_block_bytes = max_block_bytes;
+    let path = Path { jitter: Duration::from_millis(2), loss_probability: 0.001, ..Path::default() };
+    let mut run = start_on_links(trial, config, &[1000, 1000, 1000, 10], path, QUEUE_POLICY)?;
+    run.apply_load(&[Sender::new(0..3, 2_600_000, MEDIUM_BYTES)], 20)?;
+    [0, 4, 8, 12].into_iter().for_each(|process| run.simulation.crash(process));
+    Ok(run)
+}
+
+#[test]
+fn finality_survives_the_loss_of_a_region_if_a_cap_lets_a_slow_one_keep_up() {
+    run_trials(1, |trial| {
+        let mut run = start_with_needed_slow_region(trial, 192 << 10)?;
+        run.simulation.run_for(2 * SECOND)?;
+        let height = run.simulation.get_height(1, Level::Full);
+        run.simulation.run_for(15 * SECOND)?;
+        let block_count = run.simulation.get_height(1, Level::Full).distance_from(height);
+        run.trial.record_figure("missed slots", 30u64.saturating_sub(block_count), 10);
+        Ok(())
+    });
+}
+
+/// Its links need 42 s for the load, of which 20 have passed.
+#[test]
+fn lagging_region_refuses_requests_and_ends_the_pause_of_a_quorum_that_needs_it() {
+    run_trials(1, |trial| {
+        let mut run = start_with_needed_slow_region(trial, Parameters::default().max_block_bytes)?;
+        for process in [3, 7, 11, 15] {
+            let transaction = run.simulation.create_transaction(100, 10_000);
+            assert_eq!(run.simulation.submit(process, &transaction), Some(Err(Refusal::Syncing)));
+        }
+        run.simulation.run_for(2 * SECOND)?;
+        let pause_us = 2 * SECOND + run.simulation.wait_for_new_block(&[1], Level::Full, 200 * SECOND)?;
+        run.trial.record_figure("pause (s)", pause_us / SECOND, 75);
+        Ok(())
+    });
+}
+
+/// Exactly t validators have run for 30 s, so each round needs all that serve the history.
+#[test]
+fn catch_up_of_f_validators_does_not_slow_the_quorum() {
+    run_trials(1, |trial| {
+        let absent = trial.select(0..22, get_fault_bound(22));
+        let policy = ExcessPolicy::Queue(Duration::from_millis(100));
+        let mut run = start_on_links(trial, Config::new(22), &[30; 3], Path::default(), policy)?;
+        let senders = [Sender::new(list_others(&run.simulation, &absent), 60 * 8192, 8192..=8192)];
+        absent.iter().for_each(|&process| run.simulation.crash(process));
+        run.apply_load(&senders, 30)?;
+        run.submissions.clear();
+        run.start_us = run.simulation.get_time_us();
+        absent.iter().for_each(|&process| run.simulation.start(process));
+        let mut elapsed_s = 0;
+        while elapsed_s <= 30
+            && absent.iter().any(|&process| run.simulation.get_state(process) != Some(State::Ready))
+        {
+            run.apply_load(&senders, 1)?;
+            elapsed_s += 1;
+        }
+        run.trial.record_figure(CATCH_UP_TIME, elapsed_s, 30);
+        run.check_finality(&senders[0].entries)?;
+        run.finish_without_refusal(3000)
+    });
 }
 
 /// A round trip takes 30 slots, which is more than a validator may be behind and still vote.

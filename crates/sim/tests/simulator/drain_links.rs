@@ -1,10 +1,11 @@
 //! On every set of cut or slow links that tests `quorum_margin`, an operator drains each validator before stopping it.
 
+use rand::RngExt;
 use tiercert_protocol::Message;
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{DrainError, development::Faults, get_fault_bound};
 
-use crate::{drain_operator::Operator, link_faults::*, support::*};
+use crate::{drain_operator::Operator, link_faults::*, support::*, trials::run_trials};
 
 /// G of `docs/promises.md`.
 const MAX_REFUSAL_US: u64 = 3 * SECOND;
@@ -281,15 +282,15 @@ fn stops_are_harmless_with_30_percent_of_the_links_cut() -> TestResult {
     Ok(())
 }
 
-fn start_cluster_with_dropped_proofs() -> Result<Simulation, Violation> {
-    let mut simulation = start_cluster(Config::new(7))?;
+fn start_cluster_with_dropped_proofs(seed: u64) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster(Config { seed, ..Config::new(7) })?;
     drop_traffic(&mut simulation, &Vec::from_iter(0..6), &[6], &[Traffic::PrepareProofs, Traffic::Recovery]);
     Ok(simulation)
 }
 
 #[test]
 fn one_stop_is_harmless_if_a_validator_gets_no_prepare_proofs() -> TestResult {
-    assert_eq!(stop_in_sequence(start_cluster_with_dropped_proofs()?, [0])?, 1);
+    assert_eq!(stop_in_sequence(start_cluster_with_dropped_proofs(1)?, [0])?, 1);
     Ok(())
 }
 
@@ -392,29 +393,22 @@ fn validator_that_has_long_refused_its_clients_objects_to_no_drain() -> TestResu
     Ok(())
 }
 
-/// Returns the longest refusals of the next `duration_us`, and checks that service returns with the links.
-fn measure_refusals_before_repair_ms(mut operator: Operator, duration_us: u64) -> u64 {
-    operator.take_refusal_times_us();
-    operator.run_for(duration_us).unwrap();
-    let refusal_ms = operator.take_max_refusal_ms();
-    operator.simulation.network.drop_rules.clear();
-    operator.run_for(30 * SECOND).unwrap();
-    assert_no_regression("refusal_ms after the repair", operator.take_max_refusal_ms(), 15_000);
-    refusal_ms
-}
-
-/// A known issue: `journal/drain.md`. Each quorum then needs validator 6, which as an aggregator forms most proofs itself.
-/// Finality stalls when another region forms the proof that precedes its turn.
+/// After a second drain, each quorum would need validator 6, which as an aggregator forms most proofs itself. Finality then
+/// stalls when another region forms the proof that precedes its turn, which a trial need not meet.
 #[test]
-#[should_panic(expected = "refusals after a successful trial")]
 fn successful_trial_predicts_service_if_a_validator_gets_no_prepare_proofs() {
-    let mut operator = Operator::new(start_cluster_with_dropped_proofs().unwrap());
-    for process in 0..2 {
-        assert_eq!(operator.drain_validator(process).unwrap(), Ok(()));
-    }
-    assert_eq!(
-        measure_refusals_before_repair_ms(operator, 120 * SECOND),
-        0,
-        "refusals after a successful trial"
-    );
+    run_trials(8, |trial| {
+        let mut operator = Operator::new(start_cluster_with_dropped_proofs(trial.rng.random())?);
+        let mut drained_count = 0;
+        for process in trial.select(0..6, 4) {
+            drained_count += u64::from(operator.drain_validator(process)?.is_ok());
+        }
+        trial.record_figure("drained validators", drained_count, 1);
+        operator.run_for(MAX_REFUSAL_US)?;
+        operator.take_refusal_times_us();
+        operator.run_for(120 * SECOND)?;
+        let refusal_us = operator.take_refusal_times_us().into_iter().fold(0, u64::max);
+        trial.record_figure("refusals after the trials (ms)", refusal_us / MILLISECOND, 0);
+        Ok(())
+    });
 }

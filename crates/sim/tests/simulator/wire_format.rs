@@ -19,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "898082bb46e267366b24963434da4448b2b89facfe0b33ae79857e1d4b2b5734"),
+    (5, "2dd2e6b9b54805c38fd48b13457d414302c33b948dfd71c100c325b9fab7c8a6"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -203,6 +203,8 @@ fn build_samples() -> Vec<Message> {
         Message::DrainAnnouncement,
         Message::DrainObjection,
         Message::Endorsement { block_hash },
+        Message::MissingSurveys,
+        Message::StripePause { is_paused: true },
         Message::ProposalConfirmation { header: block.header.clone(), proof: Some(aggregate.clone()) },
         Message::BlockEcho { block_hash: block.hash, is_query: true },
         Message::NoncePath(path.clone()),
