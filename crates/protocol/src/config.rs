@@ -11,6 +11,7 @@ pub struct Config {
     pub chain_id: Hash,
     pub slots: SlotSchedule,
     pub initial_app_height: Option<u64>,
+    pub min_rule_size: usize,
     pub epoch: Epoch,
     pub validator_count: usize,
     pub threshold: usize,
@@ -30,13 +31,14 @@ impl Config {
     }
 
     pub fn new(chain: ChainIdentity, validators: &EpochInfo, index: ValidatorIndex) -> Self {
-        let topology = Arc::new(Topology::new(&chain.chain_id, validators));
+        let topology = Arc::new(Topology::new(&chain.chain_id, validators, chain.min_rule_size));
         let view_ms = chain.slots.interval_ms.max(2 * validators.parameters.max_delay_ms);
         Self {
             schedule: Schedule::new(topology.proposer_order.clone(), validators.get_threshold(), view_ms),
             chain_id: chain.chain_id,
             slots: chain.slots,
             initial_app_height: chain.initial_app_height,
+            min_rule_size: chain.min_rule_size,
             epoch: validators.epoch,
             validator_count: validators.members.len(),
             threshold: validators.get_threshold(),
@@ -103,7 +105,7 @@ impl Config {
         };
         let slots = SlotSchedule { origin_ms: 0, interval_ms: 500 };
         Arc::new(Self::new(
-            ChainIdentity { chain_id: Hash::default(), slots, initial_app_height: None },
+            ChainIdentity { chain_id: Hash::default(), slots, initial_app_height: None, min_rule_size: 0 },
             &validators,
             ValidatorIndex(0),
         ))

@@ -15,6 +15,8 @@ pub struct ChainIdentity {
     pub slots: SlotSchedule,
     /// `None` on a chain without an application.
     pub initial_app_height: Option<u64>,
+    /// A smaller set follows the rules of a set of this size. Only the simulator raises it above 0, to test those rules cheaply.
+    pub min_rule_size: usize,
 }
 
 /// This node as a member of one epoch.
@@ -42,6 +44,6 @@ impl From<&Genesis> for ChainIdentity {
         let slots =
             SlotSchedule { origin_ms: genesis.genesis_time_ms, interval_ms: genesis.block_interval_ms };
         let initial_app_height = genesis.application.as_ref().map(|application| application.initial_height);
-        Self { chain_id: genesis.chain_id, slots, initial_app_height }
+        Self { chain_id: genesis.chain_id, slots, initial_app_height, min_rule_size: 0 }
     }
 }

@@ -135,7 +135,7 @@ impl Verifier {
 
     /// Returns the hint with which to pass on `claim`: a new one if this validator is the `sender`, or the received one.
     pub fn select_hint(&self, claim: Claim<'_>, sender: ValidatorIndex) -> Option<Hint> {
-        if sender == self.config.index && self.config.validator_count >= MIN_VALIDATORS_FOR_HINTS {
+        if sender == self.config.index && self.config.topology.rule_size >= MIN_VALIDATORS_FOR_HINTS {
             return self.scheme.compute_hint(claim);
         }
         self.find_hint(&claim.get_signature())

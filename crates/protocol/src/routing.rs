@@ -139,7 +139,7 @@ impl Router {
         outbox: &mut Outbox,
     ) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
-        if config.validator_count > MAX_VALIDATOR_COUNT {
+        if config.topology.rule_size > MAX_VALIDATOR_COUNT {
             return;
         }
         self.queried_at_us.retain(|_, time_us| now_us < *time_us + get_query_interval_us(context));
@@ -267,7 +267,7 @@ impl Router {
         outbox: &mut Outbox,
     ) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
-        if config.validator_count > MAX_VALIDATOR_COUNT {
+        if config.topology.rule_size > MAX_VALIDATOR_COUNT {
             return;
         }
         self.is_voting = is_voting;

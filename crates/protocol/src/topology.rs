@@ -24,6 +24,8 @@ struct Placement {
 
 pub struct Topology {
     pub validator_count: usize,
+    /// The size that selects between the rules for small and large sets. It is `validator_count` outside the simulator.
+    pub rule_size: usize,
     pub region_count: usize,
     pub redundancy: usize,
     pub is_merge_global: bool,
@@ -55,8 +57,9 @@ fn interleave(lists: &[Vec<ValidatorIndex>]) -> Vec<ValidatorIndex> {
 }
 
 impl Topology {
-    pub fn new(chain_id: &Hash, validators: &EpochInfo) -> Self {
+    pub fn new(chain_id: &Hash, validators: &EpochInfo, min_rule_size: usize) -> Self {
         let validator_count = validators.members.len();
+        let rule_size = validator_count.max(min_rule_size);
         let mut placements = vec![Placement::default(); validator_count];
         let mut hosts = BTreeMap::new();
         let mut regions = BTreeMap::<&str, Vec<ValidatorIndex>>::new();
@@ -104,6 +107,7 @@ impl Topology {
         let redundancy = validators.parameters.redundancy;
         Self {
             validator_count,
+            rule_size,
             region_count: regions.len(),
             redundancy,
             is_merge_global: validators.parameters.global_merge,

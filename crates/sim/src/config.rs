@@ -37,6 +37,8 @@ pub struct Config {
     /// The one-way delay between each pair of regions.
     pub delays_ms: Vec<Vec<u64>>,
     pub parameters: Parameters,
+    /// A smaller set follows the rules of a set of this size.
+    pub min_rule_size: usize,
     pub block_interval_ms: u64,
     pub share_width: usize,
     /// If set, every process has an application, whose first block has this `app_height`.
@@ -70,6 +72,7 @@ impl Config {
             joiner_count: 0,
             delays_ms: vec![vec![0, 20, 80], vec![20, 0, 150], vec![80, 150, 0]],
             parameters: Parameters::default(),
+            min_rule_size: 0,
             block_interval_ms: 500,
             share_width: 1,
             initial_app_height: None,

@@ -9,7 +9,8 @@ use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{
-    Admission, BlockId, Input, Message, NodeIdentity, Setup, Start, Supervisor, Ticket, Time, Validator,
+    Admission, BlockId, ChainIdentity, Input, Message, NodeIdentity, Setup, Start, Supervisor, Ticket, Time,
+    Validator,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ClientId, EpochInfo, FinalBlock, Genesis, GenesisValidator, Hash, Height,
@@ -94,7 +95,7 @@ impl Simulation {
             heap.measure(|| Arc::new(RwLock::new(disk.build_transaction_index(&self.genesis))));
         let supervisor = heap.measure(|| {
             let setup = Setup {
-                chain: (&*self.genesis).into(),
+                chain: ChainIdentity { min_rule_size: self.config.min_rule_size, ..(&*self.genesis).into() },
                 info,
                 epochs: Arc::new(NodeEpochs {
                     peer_id,

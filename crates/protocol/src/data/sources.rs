@@ -26,7 +26,8 @@ pub fn is_source(validator: ValidatorIndex, roles: &Roles, topology: &Topology) 
 /// The number of relays in a region of the mean size, or `None` if batches take the relays of blocks.
 pub fn count_batch_relays(topology: &Topology) -> Option<usize> {
     let size = topology.get_mean_region_size();
-    (size <= MAX_STRIPE_COUNT).then_some(size - usize::from(size >= MIN_REGION_SIZE_WITH_SPARE))
+    (topology.rule_size / topology.region_count <= MAX_STRIPE_COUNT)
+        .then_some(size - usize::from(size >= MIN_REGION_SIZE_WITH_SPARE))
 }
 
 /// Returns the relay of each stripe of the batch with `sequence`. All members but the source take turns, since the

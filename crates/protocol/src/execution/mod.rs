@@ -188,7 +188,7 @@ impl Executions {
         }
         let proposers = [view, view + 1].map(|view| chain.get_proposer(view));
         if is_new_view || has_new_vote {
-            if config.validator_count <= MAX_DIRECT_SET_SIZE {
+            if config.topology.rule_size <= MAX_DIRECT_SET_SIZE {
                 send_votes(proposers, self.own_votes.values(), Hop::Direct, outbox);
             } else {
                 let roles = context.get_current_roles();

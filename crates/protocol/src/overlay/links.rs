@@ -31,7 +31,7 @@ const STAGGER_US: u64 = 5_000;
 const UNREACHED_ROUND_COUNT: u32 = 2;
 
 fn is_sampled(context: &Context) -> bool {
-    context.config.validator_count > SAMPLE_SIZE + 1
+    context.config.topology.rule_size > SAMPLE_SIZE + 1
 }
 
 /// A sampled peer in another region usually takes a handshake too.

@@ -169,7 +169,7 @@ impl Roles {
     fn new(topology: Arc<Topology>, (step, orders): (u64, Arc<Orders>), active: Bitmap) -> Self {
         let is_active = |validator: &ValidatorIndex| active.contains(*validator);
         let aggregator_count = topology.redundancy + STANDBY_AGGREGATOR_COUNT;
-        let min_merger_count = match topology.validator_count {
+        let min_merger_count = match topology.rule_size {
             LARGE_SET_SIZE.. => 8,
             // The other regions split a global merge. One merger that all of them borrow could get every share.
             _ if topology.is_merge_global => 1,

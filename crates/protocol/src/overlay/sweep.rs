@@ -175,7 +175,8 @@ impl Sweep {
         self.batch_size = match has_outdated_replies {
             true => MAX_BATCH_SIZE,
             false => (TOTAL_PROBE_COUNT / config.validator_count).clamp(min_batch_size, MAX_BATCH_SIZE),
-        };
+        }
+        .min(self.order.len());
         let mut recipients = Vec::from_iter(self.order.iter().copied().take(self.batch_size));
         self.order.rotate_left(self.batch_size);
 

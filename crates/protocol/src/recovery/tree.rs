@@ -53,7 +53,7 @@ pub fn get_max_requested_timeout_us(context: &Context) -> u64 {
 /// Whether every validator without progress serves flat surveys. A faulty one can then make all do so at once, which
 /// only a set of about one shard can afford.
 pub fn allows_any_flat_origin(config: &Config) -> bool {
-    config.validator_count <= MAX_FLAT_ORIGIN_COUNT
+    config.topology.rule_size <= MAX_FLAT_ORIGIN_COUNT
 }
 
 pub fn get_flat_origin(term: u64, config: &Config) -> ValidatorIndex {

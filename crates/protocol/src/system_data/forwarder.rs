@@ -10,7 +10,7 @@ use crate::{
 /// The attempt in which the entry validator is the forwarder itself, which no peer can prevent. Faulty proposers can make
 /// all validators repeat at once, and those of a large set would then open too many connections to each proposer.
 fn get_direct_attempt(config: &Config) -> usize {
-    if config.validator_count < LARGE_SET_SIZE { 1 } else { 2 }
+    if config.topology.rule_size < LARGE_SET_SIZE { 1 } else { 2 }
 }
 
 /// Returns the forwarder that this validator uses in `attempt`, unless all members are inactive or have failed.

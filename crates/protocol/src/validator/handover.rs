@@ -58,6 +58,7 @@ impl Validator {
                 chain_id: self.config.chain_id,
                 slots: self.config.slots,
                 initial_app_height: self.config.initial_app_height,
+                min_rule_size: self.config.min_rule_size,
             },
             start: if self.freshness.is_own_nonce_final() { Start::FirstProcess } else { Start::Restart },
             durable_state,

@@ -28,6 +28,9 @@ use crate::{
     config::Keys,
 };
 
+/// Every third seed follows the rules of a set of this size, however few validators it has.
+const LARGE_RULE_SIZE: usize = 500;
+
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
     /// Use BLS12-381 in place of the mock scheme, with at most 7 validators.
@@ -105,6 +108,7 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
     let max_block_bytes = pick(rng, &[2048, 65_536]);
     Config {
         joiner_count: 0,
+        min_rule_size: if seed % 3 == 2 { LARGE_RULE_SIZE } else { 0 },
         initial_app_height: (options.application || options.only == Some(Property::P6))
             .then(|| pick(rng, &[1, 100])),
         seed,

@@ -28,7 +28,7 @@ pub struct Acknowledger {
 
 /// Whether acknowledgements pass through combiners, so that no source is connected to all validators.
 pub fn uses_combiners(context: &Context) -> bool {
-    context.config.validator_count >= LARGE_SET_SIZE
+    context.config.topology.rule_size >= LARGE_SET_SIZE
 }
 
 /// The members of this validator's shard that pass on acknowledgements.

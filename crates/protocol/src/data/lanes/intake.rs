@@ -193,7 +193,7 @@ impl Intake {
             self.source = None;
         }
         if needs_hedge
-            && (context.config.validator_count < LARGE_SET_SIZE
+            && (context.config.topology.rule_size < LARGE_SET_SIZE
                 || self.failed_sources.count() >= LARGE_SET_FAILURE_COUNT)
         {
             self.last_hedged_id = pool.get_last_entry_id();
