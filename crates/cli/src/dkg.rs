@@ -167,7 +167,7 @@ fn describe_progress(setup: &SetupChain, status: &Status, ceremony: &CeremonySta
             (format!("the ceremony is at the step {:?}", change.step), list_awaited_indices(change))
         }
         _ => (
-            "the ceremony needs a quorum of operators with the same setup chain".into(),
+            "the ceremony needs a quorum of operators with the same setup chain (if they have finished, see `init --without-share`)".into(),
             status.down_validators.clone(),
         ),
     };

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::anyhow;
 use clap::Args;
 use tiercert_config::{NodeConfig, read_genesis};
-use tiercert_node::control::{Request, send_request};
+use tiercert_node::control::{Reply, Request, send_request};
 use tiercert_types::MAX_BLOCK_EXPIRY_MS;
 
 use crate::output::print_line;
@@ -43,8 +43,11 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
     }
     let timeout = compute_drain_timeout(&config)?;
     tracing::info!("testing whether the chain does without the validator, which takes at least 20 s");
-    send_request(&config.data_dir, &Request::Drain, timeout)?
+    let reply = send_request(&config.data_dir, &Request::Drain, timeout)?
         .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
+    if matches!(reply, Reply::Follower) {
+        return print_line("The node is a follower, so it casts no vote, and may be stopped.");
+    }
     print_line(
         "The validator is drained, and may be stopped.\n\
          It casts no vote and refuses clients until `tiercert drain --undo` or a restart.",

@@ -344,7 +344,8 @@ fn initialize_follower(options: &FollowerOptions, is_archive: bool, json: bool) 
         return print_json(&json!({ "chain_id": chain_id, "config": config_path.to_string_lossy() }));
     }
     print_line(format_args!(
-        "A follower of chain {chain_id} is initialized.\nStart it with: tiercert node --config {}",
+        "A {} of chain {chain_id} is initialized.\nStart it with: tiercert node --config {}",
+        if options.is_without_share { "validator without a share" } else { "follower" },
         config_path.display()
     ))
 }

@@ -14,8 +14,8 @@ const MAX_GUEST_COUNT: usize = 4;
 pub struct OtherPeers {
     /// The leavers of earlier epochs, the latest first. They, and the followers behind them, may have no other upstream.
     pub former_members: Vec<Member>,
-    /// Unknown nodes that have dialled this validator while it lacks a quorum of its own epoch. They may be the members
-    /// of a later one. They get no service, and only their answers to the gateway are read.
+    /// Unknown nodes that have dialled this node while it stores no block. They may be the members
+    /// of a later epoch. They get no service, and only their answers to the gateway are read.
     pub guests: Vec<PeerInfo>,
 }
 

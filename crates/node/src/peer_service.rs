@@ -4,6 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use rand::seq::SliceRandom;
 use tiercert_client::{Endpoints, Options};
 use tiercert_config::{DevelopmentConfig, MovedAddresses, NodeConfig};
 use tiercert_crypto::TransportSecret;
@@ -37,12 +38,14 @@ pub struct PeerService {
     pub faults: Faults,
     moved_addresses: MovedAddresses,
     development: DevelopmentConfig,
+    listen_port: Option<u16>,
     previous: Option<Arc<EpochInfo>>,
     current: Arc<EpochInfo>,
     /// Present while a change runs.
     next: Option<NextPeers>,
     is_next_epoch_reported: bool,
     others: OtherPeers,
+    has_stalled_as_follower: bool,
     /// The peers to which the protocol keeps connections.
     protocol_peers: Vec<PeerId>,
 }
@@ -91,10 +94,12 @@ impl PeerService {
             faults: node.config.development.faults.clone(),
             moved_addresses: MovedAddresses::read(&node.config)?,
             development: node.config.development.clone(),
+            listen_port: node.config.listen_address.map(|address| address.port()),
             previous: None,
             current: current.clone(),
             next: None,
             others: OtherPeers::default(),
+            has_stalled_as_follower: false,
             is_next_epoch_reported: false,
             protocol_peers: Vec::new(),
         };
@@ -113,12 +118,30 @@ impl PeerService {
         let known = self.previous.iter().chain([&self.current]).find(|known| known.epoch + 1 == info.epoch);
         let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
         self.previous = known.cloned().or_else(read_previous);
+        self.warn_of_moved_port(&info);
         self.others.record_leavers(&self.current, &info);
         self.others.guests.retain(|guest| info.find_index(guest.id).is_none());
         self.network.set_settings(create_settings(&info));
         (self.directory, self.current, self.next) = (PeerDirectory::new(&info), info, None);
         self.is_next_epoch_reported = false;
         self.admit_peers();
+    }
+
+    fn warn_of_moved_port(&self, next: &EpochInfo) {
+        let find_port = |info: &EpochInfo| {
+            let address = &info.members[self.epochs.find_own_index(info)?].address;
+            address.rsplit_once(':')?.1.parse::<u16>().ok()
+        };
+        if let Some((old_port, port)) = find_port(&self.current).zip(find_port(next))
+            && Some(old_port) == self.listen_port
+            && port != old_port
+        {
+            tracing::warn!(
+                old_port,
+                port,
+                "the change has moved this validator's port: edit listen_address, and restart it"
+            );
+        }
     }
 
     /// Takes whether the validator has stored no block since the last call.
@@ -134,6 +157,15 @@ impl PeerService {
         if self.others.guests != previous_guests {
             self.admit_peers();
         }
+    }
+
+    /// Lets a follower that stores no block ask the nodes that dial it. After the loss of its disk, a validator that has
+    /// joined by a change knows no epoch that lists it, and its upstreams may have left.
+    pub fn select_callers(&mut self) {
+        let previous_guests = self.others.guests.clone();
+        self.others.add_guest(self.network.list_unlisted_callers());
+        self.has_stalled_as_follower = true;
+        if self.others.guests == previous_guests { self.apply_gateway_peers() } else { self.admit_peers() }
     }
 
     /// Admits and dials the members of a running change. Returns the next epoch once, when that change is ready.
@@ -177,12 +209,23 @@ impl PeerService {
         let epochs = [&former].into_iter().chain(&self.previous).chain(next).chain([&self.current]);
         let members = self.directory.admit_members(epochs, &self.moved_addresses, &self.development);
         self.network.set_peers(&[self.others.guests.clone(), members].concat());
-        self.gateway
-            .set_peers(self.others.guests.iter().map(|guest| guest.id).collect(), self.list_gateway_peers());
+        self.apply_gateway_peers();
         self.network.set_faults(&self.directory.list_blocked_ids(&self.faults), self.faults.delay_ms);
         let staying_ids = HashSet::<_>::from_iter(iter_ids(next.unwrap_or(&self.current)));
         let ids = self.previous.iter().chain([&self.current]).flat_map(|info| iter_ids(info));
         self.gateway_server.set_leavers(ids.filter(|id| !staying_ids.contains(id)).collect());
+    }
+
+    fn apply_gateway_peers(&self) {
+        let mut guests = Vec::from_iter(self.others.guests.iter().map(|guest| guest.id));
+        let members = self.list_gateway_peers();
+        if members.is_empty() && self.has_stalled_as_follower {
+            guests.extend(
+                iter_ids(&self.current).filter(|&peer| self.network.get_peer_versions(peer).is_some()),
+            );
+            guests.shuffle(&mut rand::rng());
+        }
+        self.gateway.set_peers(guests, members);
     }
 
     /// Those of the own region come first. Each node starts at another one, which spreads the load.

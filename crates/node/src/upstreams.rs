@@ -38,11 +38,12 @@ impl Upstreams {
     pub fn new(config: &NodeConfig, gateway: Option<Arc<GatewayClient>>) -> Result<Self> {
         let endpoints =
             (!config.upstreams.is_empty()).then(|| Endpoints::new(&config.upstreams, Options::default()));
+        // One index stays for the peers that a stalled node finds later.
+        let peer_count = gateway.as_ref().map_or(0, |gateway| gateway.get_peer_count().max(1));
         Ok(Self {
             chain_id: config.chain_id,
             endpoints: endpoints.transpose().context("upstreams is invalid")?,
-            count: (config.upstreams.len() + gateway.as_ref().map_or(0, |gateway| gateway.get_peer_count()))
-                .max(1),
+            count: (config.upstreams.len() + peer_count).max(1),
             gateway,
         })
     }
@@ -70,8 +71,9 @@ impl Upstreams {
 
     fn select_upstream(&self, index: usize) -> Upstream<'_> {
         let (index, url_count) = (index % self.count, self.get_url_count());
+        let has_peers = self.gateway.as_ref().is_some_and(|gateway| gateway.get_peer_count() > 0);
         match &self.endpoints {
-            Some(endpoints) if index < url_count => Upstream::Url(endpoints, index),
+            Some(endpoints) if index < url_count || !has_peers => Upstream::Url(endpoints, index % url_count),
             _ => Upstream::Peer(
                 self.gateway.as_ref().expect("only a gateway adds to the URLs"),
                 index - url_count,

@@ -132,6 +132,8 @@ impl Readiness {
             && self.health.quorum_margin == 0
             && context.config.get_fault_bound() > 0
             && !links.sweep.is_starting()
+            // An epoch begins ready, and before its first survey.
+            && !surveys.get_voters().is_empty()
         {
             self.report_zero_margin(context.now.monotonic_us);
         }

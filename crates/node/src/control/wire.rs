@@ -33,6 +33,8 @@ pub enum ForceRequest {
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
     Done,
+    /// The node needs no drain.
+    Follower,
     Report(Box<ForceReport>),
     Summary(ForceSummary),
 }

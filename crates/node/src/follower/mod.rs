@@ -22,7 +22,10 @@ use tiercert_protocol::{
     get_nonce_wait_us,
 };
 use tiercert_types::{Health, PeerId, Record, Refusal, View, development::Diagnostics};
-use tokio::{runtime::Builder, time::sleep_until};
+use tokio::{
+    runtime::Builder,
+    time::{MissedTickBehavior, interval, sleep_until},
+};
 
 pub use self::repair::Repairer;
 use self::{
@@ -33,10 +36,13 @@ use self::{
 use crate::{
     ceremony::NodeCondition,
     completion::Completion,
+    control::{Reply, Request},
     node::{Channels, Node},
     peer_service::PeerService,
     upstreams::Upstreams,
 };
+
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a follower passes to the validator that replaces it.
 pub struct Promotion {
@@ -113,6 +119,8 @@ impl Driver<'_> {
             Repairer { genesis, reader, upstreams: self.upstreams.clone(), completions }.repair_forever()
         );
         let [interrupt, terminate] = &mut channels.stop_signals;
+        let (mut stall_timer, mut previous_height) = (interval(STALL_CHECK_INTERVAL), None);
+        stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let wake_instant = self.advance();
             if self.follower.has_joined() {
@@ -140,9 +148,20 @@ impl Driver<'_> {
                 }
                 command = channels.commands.recv() => self.handle_command(command.context("the HTTP server stopped")?),
                 Some(command) = channels.control_commands.recv() => {
-                    let _ = command.reply.send(Err("this node is a follower, so it casts no votes".into()));
+                    let _ = command.reply.send(match command.request {
+                        Request::Drain => Ok(Reply::Follower),
+                        _ => Err("this node is a follower, so it casts no votes".into()),
+                    });
                 }
                 Some(completion) = channels.completions.recv() => self.handle_completion(completion),
+                _ = stall_timer.tick(), if self.standby.is_some() => {
+                    let height = Some(self.node.reader.get_tip_height());
+                    if std::mem::replace(&mut previous_height, height) == height
+                        && self.follower.get_not_ready_reason().is_some()
+                    {
+                        self.standby.iter_mut().for_each(|standby| standby.service.select_callers());
+                    }
+                }
                 never = &mut repairer => match never {},
                 () = sleep_until(wake_instant) => {}
             }

@@ -294,6 +294,23 @@ fn validator_with_an_empty_disk_learns_the_chain_from_unknown_members_that_dial_
 }
 
 #[test]
+fn joiner_with_an_empty_disk_and_stopped_upstreams_learns_the_chain_from_its_peers() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4, 5, 6, 7]);
+    chain.change_members(&[3, 4, 5, 6], "");
+    // Validator 7 is in no epoch before this one, and no member of the genesis remains.
+    chain.change_members(&[7, 4, 5, 6], "");
+    chain.wait_until_ready(3, Role::Follower);
+    assert!(chain.workspace.run("drain --config node-3/config.toml").contains("may be stopped"));
+    assert!(!chain.read_log(4).contains("down_validators=[0, 2, 3]"), "{}", chain.read_log(4));
+    chain.kill_nodes(&[0, 1, 2, 3, 7]);
+    chain.run_program("rm -r node-7/data");
+    chain.spawn_nodes(&[7]);
+    chain.wait_for_members();
+    chain.assert_share_is_used(7);
+}
+
+#[test]
 fn damaged_starts_of_an_earlier_and_the_present_epoch_are_fetched_from_peers() {
     let (mut chain, members) = (Chain::start(), [0, 1, 2, 3]);
     chain.change_members(&members, "--refresh-shares");

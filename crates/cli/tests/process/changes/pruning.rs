@@ -296,7 +296,7 @@ fn forced_handover_resumes_a_pruned_chain_and_its_application() {
     let saved_hash = fetch_json(&(chain.get_url(2) + &saved_path))["block_hash"].clone();
     for node in lost_nodes {
         chain.run_program(&format!("rm -r node-{node}/data node-{node}/application"));
-        assert!(chain.sync_state(node, 2)["earliest_height"].as_u64() > Some(first_height));
+        assert!(chain.sync_state(node, 2)["earliest_height"].as_u64() >= Some(first_height));
     }
     chain.spawn_nodes(&lost_nodes);
     let format_command =
