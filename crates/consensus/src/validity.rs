@@ -207,15 +207,14 @@ impl Validation<'_> {
     }
 
     fn has_valid_transactions(&self, block: &Block, included: &TransactionIndex) -> bool {
-        let ancestors = self.tree.iter_branch(block.header.parent_hash);
-        let mut ids: HashSet<_, IdHasher> =
-            ancestors.flat_map(|ancestor| &ancestor.transaction_ids).collect();
-        ids.reserve(block.transaction_ids.len());
-        block.iter_expiries().all(|(id, expires_at_ms)| {
-            is_includable(expires_at_ms, self.slots.get_time_ms(block.header.slot))
-                && ids.insert(id)
-                && included.get_height(id, expires_at_ms).is_none()
-        })
+        let slot_time_ms = self.slots.get_time_ms(block.header.slot);
+        let mut ids = HashSet::with_capacity_and_hasher(block.transaction_ids.len(), IdHasher::default());
+        let mut ancestors = self.tree.iter_branch(block.header.parent_hash);
+        block.transaction_ids.iter().all(|id| ids.insert(id))
+            && ancestors.all(|ancestor| ancestor.transaction_ids.iter().all(|id| !ids.contains(id)))
+            && block.iter_expiries().all(|(id, expires_at_ms)| {
+                is_includable(expires_at_ms, slot_time_ms) && included.get_height(id, expires_at_ms).is_none()
+            })
     }
 
     /// Whether the metadata has the current version, continues `parent`, and makes only signers of `evidence` active.
