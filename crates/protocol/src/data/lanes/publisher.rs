@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A batch ends with the transaction that reaches this size.
-const MAX_BATCH_BYTES: usize = 1 << 20;
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// The proposers of this many views get the tip.
 pub const INFORMED_VIEW_COUNT: u64 = 3;

@@ -9,7 +9,7 @@ use super::{
     INITIAL_INLINE_BYTES,
     closing::find_closing,
     offers::Offers,
-    publisher::{Publisher, scale_to_batch},
+    publisher::{MAX_BATCH_BYTES, Publisher, scale_to_batch},
     queue::Queue,
     store::{Lane, Store},
 };
@@ -32,7 +32,7 @@ const REPETITION_US: u64 = 500_000;
 const MAX_BATCH_WAIT_US: u64 = 650_000;
 /// A batch passes this many links in a row, and each takes about the spread of its stripes.
 const SPREAD_COUNT: u64 = 3;
-/// The least time between two full batches. Each costs every validator several messages.
+/// The least time between two full batches below the largest size. Each costs every validator several messages.
 const MIN_BATCH_INTERVAL_US: u64 = 20_000;
 
 /// What one block may carry inline.
@@ -255,6 +255,7 @@ impl Source {
         self.closing = Some((closes_at_us, view));
         let is_closing = outbox.timers.poll(closes_at_us);
         let is_due = is_closing
+            || batch_bytes == MAX_BATCH_BYTES
             || ((batch_bytes == full_bytes || self.ordered.len() >= full_count)
                 && outbox.timers.poll(self.sealed_at_us + MIN_BATCH_INTERVAL_US));
         if !is_due || !self.publisher.poll_room(batch_bytes, store, context, &mut outbox.timers) {
