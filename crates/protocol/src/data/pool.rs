@@ -28,6 +28,8 @@ pub struct Pool {
     entries: BTreeMap<EntryId, Entry>,
     entry_ids: HashMap<Hash, EntryId, IdHasher>,
     last_entry_id: EntryId,
+    /// No entry expires earlier.
+    min_expiry_ms: u64,
     /// The encoded bytes, by client and in all.
     client_bytes: BTreeMap<ClientId, usize>,
     total_bytes: usize,
@@ -84,6 +86,7 @@ impl Pool {
     pub fn insert(&mut self, entry: Entry) -> (EntryId, &Entry) {
         let size = entry.transaction.get_encoded_size();
         self.last_entry_id += 1;
+        self.min_expiry_ms = self.min_expiry_ms.min(entry.transaction.expires_at_ms);
         self.total_bytes += size;
         self.total_gas += u128::from(entry.gas_wanted);
         *self.client_bytes.entry(entry.client).or_default() += size;
@@ -108,8 +111,13 @@ impl Pool {
 
     /// Removes the entries that no block after `slot_time_ms` may hold.
     pub fn remove_expired(&mut self, slot_time_ms: u64) {
-        let expired = self.entries.values().filter(|entry| entry.transaction.expires_at_ms <= slot_time_ms);
-        Vec::from_iter(expired.map(|entry| entry.id)).iter().for_each(|id| self.remove(id));
+        if self.min_expiry_ms <= slot_time_ms {
+            let expired =
+                self.entries.values().filter(|entry| entry.transaction.expires_at_ms <= slot_time_ms);
+            Vec::from_iter(expired.map(|entry| entry.id)).iter().for_each(|id| self.remove(id));
+            self.min_expiry_ms =
+                self.entries.values().map(|entry| entry.transaction.expires_at_ms).min().unwrap_or(u64::MAX);
+        }
         if self.entries.is_empty() {
             self.entry_ids = HashMap::default();
         }
