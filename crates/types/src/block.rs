@@ -99,13 +99,9 @@ pub struct Block {
 /// Precedes the system data of a body. No transaction can have this header, so the entries end before it.
 const SYSTEM_DATA_MARKER: [u8; 12] = [0xff; 12];
 
-fn encode_body(transactions: &[&Transaction]) -> Bytes {
-    let mut body = Vec::with_capacity(transactions.iter().map(|entry| entry.get_encoded_size()).sum());
-    for transaction in transactions {
-        body.put_u64(transaction.expires_at_ms);
-        body.put_u32(transaction.payload.len() as u32);
-        body.put_slice(&transaction.payload);
-    }
+fn encode_body<'a>(transactions: impl Iterator<Item = &'a Transaction> + Clone) -> Bytes {
+    let mut body = Vec::new();
+    Block::append_transactions(&mut body, transactions);
     body.into()
 }
 
@@ -204,7 +200,7 @@ impl Block {
         metadata: Bytes,
         transactions: impl IntoIterator<Item = &'a Transaction>,
     ) -> Self {
-        let (body, mut entries) = (encode_body(&Vec::from_iter(transactions)), Entries::default());
+        let (body, mut entries) = (encode_body(Vec::from_iter(transactions).into_iter()), Entries::default());
         entries.scan_body(&body);
         Self::seal_body(header, metadata, body, UpperTree::new(&entries.ids), entries)
     }
@@ -301,7 +297,20 @@ impl Block {
 
     /// The inverse of [`Block::decode_transactions`].
     pub fn encode_transactions(transactions: &[Transaction]) -> Bytes {
-        encode_body(&Vec::from_iter(transactions))
+        encode_body(transactions.iter())
+    }
+
+    /// As [`Block::encode_transactions`], at the end of `bytes`.
+    pub fn append_transactions<'a>(
+        bytes: &mut Vec<u8>,
+        transactions: impl Iterator<Item = &'a Transaction> + Clone,
+    ) {
+        bytes.reserve_exact(transactions.clone().map(Transaction::get_encoded_size).sum());
+        for transaction in transactions {
+            bytes.put_u64(transaction.expires_at_ms);
+            bytes.put_u32(transaction.payload.len() as u32);
+            bytes.put_slice(&transaction.payload);
+        }
     }
 
     /// Iterates over a run of whole entries of a body.

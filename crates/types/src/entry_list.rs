@@ -20,6 +20,15 @@ pub(crate) fn take_entry<'a>(body: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8; 
     Some((payload, expiry))
 }
 
+/// Reads one byte of each cache line at the start of `bytes`, and returns the rest. These loads overlap, whereas each of a
+/// walk over the entries waits for the previous one.
+fn load_into_cache(bytes: &[u8]) -> &[u8] {
+    const LINE_BYTES: usize = 64;
+    let (loaded, rest) = bytes.split_at(bytes.len().min(512 * LINE_BYTES));
+    std::hint::black_box(loaded.as_chunks::<LINE_BYTES>().0.iter().fold(0, |sum, line| sum ^ line[0]));
+    rest
+}
+
 /// It has no object for each transaction, so a block takes any range of it with four copies.
 pub struct EntryList {
     bytes: Bytes,
@@ -44,7 +53,11 @@ impl EntryList {
     pub fn decode(bytes: Bytes) -> Self {
         let total_length = u32::try_from(bytes.len()).expect("a run of entries has less than 4 GiB");
         let (mut remaining, mut offsets, mut expiries_ms) = (&bytes[..], vec![0], Vec::new());
+        let mut unloaded = &bytes[..];
         let mut ids = Hash::compute_all(std::iter::from_fn(|| {
+            if unloaded.len() >= remaining.len() {
+                unloaded = load_into_cache(remaining);
+            }
             let (payload, expiry) = take_entry(&mut remaining)?;
             offsets.push(total_length - remaining.len() as u32);
             expiries_ms.push(u64::from_be_bytes(*expiry));

@@ -9,9 +9,8 @@ use crate::{execution::Work, message::LaneEntry};
 pub fn encode_payload(entries: Vec<LaneEntry>) -> Bytes {
     let has_gas = entries.iter().any(|entry| entry.gas > 0);
     let gas_amounts = Vec::from_iter(entries.iter().filter(|_| has_gas).map(|entry| entry.gas));
-    let transactions = Vec::from_iter(entries.into_iter().map(|entry| entry.transaction));
     let mut payload = borsh::to_vec(&gas_amounts).expect("encoding into a vector cannot fail");
-    payload.extend_from_slice(&Block::encode_transactions(&transactions));
+    Block::append_transactions(&mut payload, entries.iter().map(|entry| &entry.transaction));
     payload.into()
 }
 
