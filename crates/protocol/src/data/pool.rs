@@ -1,6 +1,6 @@
 //! Holds the transactions that this validator has accepted from clients, until they are final or expired.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tiercert_types::{ClientId, Hash, IdHasher, Transaction};
 
@@ -25,7 +25,8 @@ pub struct Entry {
 
 #[derive(Default)]
 pub struct Pool {
-    entries: BTreeMap<EntryId, Entry>,
+    /// In order of acceptance. Most leave in that order too, and the others leave vacant slots, but never more than half.
+    slots: VecDeque<(EntryId, Option<Entry>)>,
     entry_ids: HashMap<Hash, EntryId, IdHasher>,
     last_entry_id: EntryId,
     /// No entry expires earlier.
@@ -39,7 +40,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn get_length(&self) -> usize {
-        self.entries.len()
+        self.entry_ids.len()
     }
 
     pub fn get_last_entry_id(&self) -> EntryId {
@@ -47,7 +48,17 @@ impl Pool {
     }
 
     pub fn get_entry(&self, entry_id: EntryId) -> Option<&Entry> {
-        self.entries.get(&entry_id)
+        self.slots[self.find_slot(entry_id)?].1.as_ref()
+    }
+
+    fn find_slot(&self, entry_id: EntryId) -> Option<usize> {
+        // The slots since the last compaction have consecutive ids.
+        let distance = self.slots.back()?.0.checked_sub(entry_id)?;
+        let index = (self.slots.len() - 1).saturating_sub(distance as usize);
+        match self.slots[index].0 == entry_id {
+            true => Some(index),
+            false => self.slots.binary_search_by_key(&entry_id, |(entry_id, _)| *entry_id).ok(),
+        }
     }
 
     pub fn contains(&self, id: &Hash) -> bool {
@@ -55,12 +66,12 @@ impl Pool {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.total_bytes + ENTRY_OVERHEAD_BYTES * self.entries.len()
+        self.total_bytes + ENTRY_OVERHEAD_BYTES * self.entry_ids.len()
     }
 
     pub fn get_work(&self) -> Work {
         Work {
-            transaction_count: self.entries.len() as u64,
+            transaction_count: self.entry_ids.len() as u64,
             gas: self.total_gas.try_into().unwrap_or(u64::MAX),
         }
     }
@@ -79,7 +90,7 @@ impl Pool {
 
     /// In order of acceptance.
     pub fn iter(&self) -> impl Iterator<Item = (EntryId, &Entry)> {
-        self.entries.iter().map(|(&entry_id, entry)| (entry_id, entry))
+        self.slots.iter().filter_map(|(entry_id, entry)| Some((*entry_id, entry.as_ref()?)))
     }
 
     /// The pool must not contain `entry`.
@@ -91,14 +102,19 @@ impl Pool {
         self.total_gas += u128::from(entry.gas_wanted);
         *self.client_bytes.entry(entry.client).or_default() += size;
         self.entry_ids.insert(entry.id, self.last_entry_id);
-        (self.last_entry_id, self.entries.entry(self.last_entry_id).or_insert(entry))
+        (self.last_entry_id, self.slots.push_back_mut((self.last_entry_id, None)).1.insert(entry))
     }
 
     pub fn remove(&mut self, id: &Hash) {
-        let Some(entry) = self.entry_ids.remove(id).and_then(|entry_id| self.entries.remove(&entry_id))
-        else {
-            return;
-        };
+        let Some(entry_id) = self.entry_ids.remove(id) else { return };
+        let entry = self
+            .find_slot(entry_id)
+            .and_then(|index| self.slots[index].1.take())
+            .expect("each id has an entry");
+        while self.slots.pop_front_if(|(_, entry)| entry.is_none()).is_some() {}
+        if self.slots.len() > 2 * self.entry_ids.len() {
+            self.slots.retain(|(_, entry)| entry.is_some());
+        }
         let size = entry.transaction.get_encoded_size();
         self.total_bytes -= size;
         self.total_gas -= u128::from(entry.gas_wanted);
@@ -112,14 +128,59 @@ impl Pool {
     /// Removes the entries that no block after `slot_time_ms` may hold.
     pub fn remove_expired(&mut self, slot_time_ms: u64) {
         if self.min_expiry_ms <= slot_time_ms {
-            let expired =
-                self.entries.values().filter(|entry| entry.transaction.expires_at_ms <= slot_time_ms);
+            let expired = self
+                .iter()
+                .map(|(_, entry)| entry)
+                .filter(|entry| entry.transaction.expires_at_ms <= slot_time_ms);
             Vec::from_iter(expired.map(|entry| entry.id)).iter().for_each(|id| self.remove(id));
-            self.min_expiry_ms =
-                self.entries.values().map(|entry| entry.transaction.expires_at_ms).min().unwrap_or(u64::MAX);
+            self.min_expiry_ms = self
+                .iter()
+                .map(|(_, entry)| entry)
+                .map(|entry| entry.transaction.expires_at_ms)
+                .min()
+                .unwrap_or(u64::MAX);
         }
-        if self.entries.is_empty() {
-            self.entry_ids = HashMap::default();
+        if self.entry_ids.is_empty() {
+            (self.slots, self.entry_ids) = Default::default();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_entry(expires_at_ms: u64) -> Entry {
+        let transaction = Transaction { payload: Default::default(), expires_at_ms };
+        Entry { id: transaction.compute_id(), transaction, gas_wanted: 0, client: ClientId(0) }
+    }
+
+    #[test]
+    fn old_entries_keep_their_order_and_retain_no_slots_of_later_ones() {
+        let (mut pool, mut expected) = (Pool::default(), Vec::new());
+        for number in 1..=1000 {
+            assert_eq!(pool.insert(build_entry(number)).0, number);
+            match number % 100 {
+                1 => expected.push(number),
+                _ => pool.remove(&build_entry(number).id),
+            }
+            assert!(pool.slots.len() <= 2 * expected.len());
+        }
+        assert_eq!(Vec::from_iter(pool.iter().map(|(entry_id, _)| entry_id)), expected);
+        let found = (0..=1001).filter_map(|entry_id| pool.get_entry(entry_id));
+        assert_eq!(Vec::from_iter(found.map(|entry| entry.transaction.expires_at_ms)), expected);
+    }
+
+    #[test]
+    fn entry_that_expires_before_earlier_ones_is_removed_in_time() {
+        let mut pool = Pool::default();
+        pool.insert(build_entry(900));
+        pool.remove_expired(100);
+        pool.insert(build_entry(200));
+        let lengths = [199, 200, 899, 900].map(|slot_time_ms| {
+            pool.remove_expired(slot_time_ms);
+            pool.get_length()
+        });
+        assert_eq!(lengths, [2, 1, 1, 0]);
     }
 }
