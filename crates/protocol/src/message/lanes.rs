@@ -1,10 +1,12 @@
 //! The messages of the lanes, and the cut that replaces the body of a proposal.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use tiercert_types::{Bitmap, Epoch, Hash, Transaction, TransportSignature, ValidatorIndex, View};
+use bytes::{Bytes, BytesMut};
+use tiercert_types::{
+    Bitmap, Epoch, Hash, MAX_PAYLOAD_BYTES, Transaction, TransportSignature, ValidatorIndex, View,
+};
 
 use crate::coding::{StripeLayout, StripeSet};
 
@@ -82,7 +84,35 @@ pub struct Segment {
     pub stream_id: u64,
     /// The number of entries in the earlier segments.
     pub offset: u64,
+    #[borsh(deserialize_with = "decode_entries")]
     pub entries: Vec<LaneEntry>,
+}
+
+/// The payloads of a segment share allocations of up to this size, which is also the most that a small one retains.
+const SHARED_BUFFER_BYTES: usize = 4096;
+
+/// As the derived decoding, which would allocate for each payload. It refuses one above [`MAX_PAYLOAD_BYTES`].
+fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<LaneEntry>> {
+    let (mut entries, mut buffer) = (Vec::new(), BytesMut::new());
+    for remaining_count in (1..=u32::deserialize_reader(reader)? as usize).rev() {
+        let length = u32::deserialize_reader(reader)? as usize;
+        if length > MAX_PAYLOAD_BYTES {
+            let message = format!("a payload has {length} bytes, and the limit is {MAX_PAYLOAD_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        if buffer.capacity() < length {
+            buffer =
+                BytesMut::with_capacity(length * remaining_count.min(SHARED_BUFFER_BYTES / length).max(1));
+        }
+        buffer.resize(length, 0);
+        reader.read_exact(&mut buffer)?;
+        let (expires_at_ms, gas) = BorshDeserialize::deserialize_reader(reader)?;
+        entries.push(LaneEntry {
+            transaction: Transaction { payload: buffer.split().freeze(), expires_at_ms },
+            gas,
+        });
+    }
+    Ok(entries)
 }
 
 /// `validator` holds the open batches of a lane through `id`. It is unsigned, and affects only timing.
@@ -241,6 +271,21 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn segment_decodes_with_payloads_of_any_valid_size() {
+        let build_segment = |lengths: &[usize]| {
+            let entries = lengths.iter().map(|&length| LaneEntry {
+                transaction: Transaction { payload: vec![length as u8; length].into(), expires_at_ms: 5 },
+                gas: length as u64,
+            });
+            Segment { stream_id: 1, offset: 2, entries: entries.collect() }
+        };
+        let decode = |segment: &Segment| borsh::from_slice::<Segment>(&borsh::to_vec(segment).unwrap()).ok();
+        let segment = build_segment(&[0, 300, 0, 299, 301, 4000, 1, MAX_PAYLOAD_BYTES, 7]);
+        assert_eq!(decode(&segment), Some(segment));
+        assert_eq!(decode(&build_segment(&[MAX_PAYLOAD_BYTES + 1])), None);
     }
 
     #[test]

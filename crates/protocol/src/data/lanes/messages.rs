@@ -8,16 +8,12 @@ use super::{Lanes, publisher::get_max_batch_bytes, stream::sum_cost_us};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     data::sources::is_source,
-    message::{Acknowledgement, BatchHeader, BatchStripes, LaneMessage, Message, Segment, SignedBatchHeader},
+    message::{Acknowledgement, BatchHeader, BatchStripes, LaneMessage, Message, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
 };
 
 /// An older batch is ignored, so that a former source cannot continue its lane.
 const MAX_BATCH_AGE_VIEWS: u64 = 32;
-
-fn is_segment_well_formed(segment: &Segment) -> bool {
-    segment.entries.iter().all(|entry| entry.transaction.payload.len() <= MAX_PAYLOAD_BYTES)
-}
 
 fn is_well_formed(BatchStripes { batch, stripes, announced, .. }: &BatchStripes, context: &Context) -> bool {
     let (BatchHeader { id, first_open, layout, transits, absent, .. }, config) =
@@ -47,11 +43,6 @@ impl Lanes {
     ) -> u64 {
         let config = &context.config;
         match message {
-            LaneMessage::Transactions { segment, .. } | LaneMessage::Offer { segment, .. }
-                if !is_segment_well_formed(&segment) =>
-            {
-                outbox.blame_relay(sender)
-            }
             LaneMessage::Transactions { segment, needs_receipt } => {
                 if needs_receipt {
                     self.source.queue.request_receipt(sender, segment.stream_id, context);
