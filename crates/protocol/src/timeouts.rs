@@ -54,6 +54,11 @@ impl Samples {
         self.0.sort_unstable();
         self.0[self.0.len() - 3].into()
     }
+
+    fn get_median_us(mut self) -> u64 {
+        self.0.sort_unstable();
+        self.0[self.0.len() / 2].into()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -234,9 +239,10 @@ impl Timeouts {
     }
 
     /// For how long a saved certificate may wait for the sync of a vote: up to 150 ms, and little on a fast disk.
+    /// It follows the median, because a wait for a core also lengthens single samples.
     pub fn get_shared_sync_wait_us(&self) -> u64 {
         match self.sync_samples.get_high_us() {
-            sync_us @ ..=MAX_SHARED_SYNC_US => (MAX_SYNC_COUNT * sync_us).min(self.delay_us),
+            ..=MAX_SHARED_SYNC_US => (MAX_SYNC_COUNT * self.sync_samples.get_median_us()).min(self.delay_us),
             _ => 0,
         }
     }
@@ -290,5 +296,14 @@ mod tests {
             timeouts.observe_sync(1000 * elapsed_ms);
         }
         assert!(timeouts.hedge_us <= 450_000, "hedge_us is {}", timeouts.hedge_us);
+    }
+
+    #[test]
+    fn few_slow_samples_do_not_delay_saved_certificates_on_a_fast_disk() {
+        let mut timeouts = Timeouts::new(&Config::for_test(5));
+        for elapsed_ms in [2, 2, 2, 40].repeat(4) {
+            timeouts.observe_sync(1000 * elapsed_ms);
+        }
+        assert_eq!(timeouts.get_shared_sync_wait_us(), 16_000);
     }
 }
