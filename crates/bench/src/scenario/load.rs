@@ -17,6 +17,9 @@ pub struct Load {
     pub bursts: Vec<Burst>,
     /// How long after its scheduled time a transaction expires.
     pub expiry_s: f64,
+    /// The number of accounts of `ledger_transfers`. The default is enough for the scenario's rate and faults.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub accounts: Option<usize>,
     /// Each adds its own arrivals to the load above.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub named_senders: Vec<Sender>,
@@ -100,6 +103,7 @@ impl Default for Load {
             subscribers: 100,
             bursts: Vec::new(),
             expiry_s: 15.0,
+            accounts: None,
             named_senders: Vec::new(),
             batches: None,
         }

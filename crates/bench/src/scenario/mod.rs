@@ -172,10 +172,15 @@ impl Scenario {
     }
 
     /// Returns the number of accounts of a load of transfers. An account sends one at a time, so there are enough for
-    /// twice the peak rate until the deadline.
+    /// twice the peak rate until the deadline. If a fault halts the chain, its nonce is unknown until the fault has ended
+    /// and the transfer has expired.
     pub(crate) fn count_accounts(&self) -> usize {
-        let count = 2.0 * self.load.estimate_peak_rate(|_| 1.0) * self.deadline_ms as f64 / 1e3;
-        (count.min(2.0 * self.estimate_transaction_count()) as usize).max(MIN_ACCOUNT_COUNT)
+        let halt_s = self.faults.iter().filter_map(|fault| fault.duration_s).reduce(|sum, own| sum + own);
+        let busy_s =
+            2.0 * self.deadline_ms as f64 / 1e3 + halt_s.map_or(0.0, |halt_s| halt_s + self.load.expiry_s);
+        let count =
+            (self.load.estimate_peak_rate(|_| 1.0) * busy_s).min(2.0 * self.estimate_transaction_count());
+        self.load.accounts.unwrap_or((count as usize).max(MIN_ACCOUNT_COUNT))
     }
 
     /// Returns the number of measured slots.

@@ -149,3 +149,13 @@ fn every_shipped_scenario_is_valid_at_any_size() {
         Scenario::read(&entry.unwrap().path(), &[]).unwrap();
     }
 }
+
+#[test]
+fn accounts_outlast_a_halt() {
+    let text = "validators = 4\napplication.command = 'ledger'\nload.kind = 'ledger_transfers'";
+    let count_accounts =
+        |overrides: &[&str]| parse(text, overrides).map(|scenario| scenario.count_accounts());
+    assert_eq!(count_accounts(&[]), Ok(20_000));
+    assert_eq!(count_accounts(&["faults=[{kind='kill',target.count=4,at_s=0,duration_s=60}]"]), Ok(95_000));
+    assert!(count_accounts(&["load.accounts=1"]).unwrap_err().contains("must be from 2 to 2000000"));
+}

@@ -142,8 +142,11 @@ impl Scenario {
             format!("allows no `transaction_bytes` but those of a transfer, {}", LoadKind::TRANSFER_BYTES);
         require(sizes.all(|bytes| bytes == LoadKind::TRANSFER_BYTES), "load.kind", &message)?;
         let count = self.count_accounts();
+        if self.load.accounts.is_some() {
+            return check_range("load.accounts", count as f64, 2.0..=MAX_ACCOUNT_COUNT as f64);
+        }
         let message = format!(
-            "needs {count} accounts, but the limit is {MAX_ACCOUNT_COUNT}: lower the rate or `deadline_ms`"
+            "needs {count} accounts, but the limit is {MAX_ACCOUNT_COUNT}: lower the rate or set `load.accounts`"
         );
         require(count <= MAX_ACCOUNT_COUNT, "load.kind", &message)
     }

@@ -112,8 +112,8 @@ fn accounts_send_again_after_a_halt_has_refused_a_transfer_of_each() {
     let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
     write_ledger_scenario(&workspace);
     let kill = "{kind='kill',target.count=4,at_s=0,duration_s=11}";
-    // There are 4,000 accounts, and the halt refuses 4,400 transfers.
-    let load = "{kind='ledger_transfers',transactions_per_second=20,expiry_s=5,subscribers=0,\
+    // The halt refuses 4,400 transfers.
+    let load = "{kind='ledger_transfers',accounts=4000,transactions_per_second=20,expiry_s=5,subscribers=0,\
                 bursts=[{at_s=0,duration_s=11,transactions_per_second=400}]}";
     workspace.run(&format!(
         "bench run scenario.toml --out out --set duration_s=26 --set deadline_ms=4000 --set faults=[{kill}] --set load={load}"

@@ -19,7 +19,8 @@ impl ApplicationCluster {
         while !pending.is_empty() {
             let batch = json!(pending[..batch_length.min(pending.len())]);
             let accepted_count = wait_for("an acceptance", || {
-                let (_, body) = send_request(&self.get_url(0, "/v1/transactions/batch"), Some(&batch));
+                let (status, body) = send_request(&self.get_url(0, "/v1/transactions/batch"), Some(&batch));
+                assert_eq!(status == 429, body["error"]["code"] == "overloaded", "{body}");
                 let answers = body.as_array().map_or(std::slice::from_ref(&body), Vec::as_slice);
                 refusal_count += answers.iter().filter(|own| own["error"]["code"] == "overloaded").count();
                 Some(answers.iter().take_while(|own| own["error"].is_null()).count())
