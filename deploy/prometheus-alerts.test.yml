@@ -291,11 +291,12 @@ tests:
   - interval: 15s
     input_series:
       - {series: 'tiercert_damaged_heights{job="tiercert", instance="a"}', values: 0x59 2x59}
+      - {series: 'tiercert_damaged_files{job="tiercert", instance="b"}', values: 0x59 1x59}
     alert_rule_test: [{alertname: TiercertStorageDamaged, eval_time: 14m}]
     promql_expr_test:
       - expr: count(ALERTS{alertname="TiercertStorageDamaged", alertstate="firing"})
         eval_time: 29m
-        exp_samples: [{value: 1}]
+        exp_samples: [{value: 2}]
 
   - interval: 15s
     input_series:

@@ -253,12 +253,12 @@ groups:
           description: "It is faulty, or its genesis has other parameters. Contact its operator."
 
       - alert: TiercertStorageDamaged
-        expr: tiercert_damaged_heights > 0
+        expr: tiercert_damaged_heights > 0 or tiercert_damaged_files > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} damaged heights that peers have not repaired"
-          description: "Check the disk's health."
+          summary: "{{ $labels.instance }} casts no store vote, because its damaged data is not repaired"
+          description: "Check the disk's health and the log. If its peers prune, list an archive in its configuration."
 
       - alert: TiercertArchivesUnavailable
         expr: tiercert_pruning_limited{cause="archives"} == 1

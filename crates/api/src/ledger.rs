@@ -8,9 +8,10 @@
 
 use std::{
     collections::VecDeque,
+    hash::{BuildHasher, RandomState},
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
@@ -152,6 +153,8 @@ pub struct Ledger {
     change_status: Mutex<Option<Bytes>>,
     ceremony_store: OnceLock<Arc<dyn CeremonyStore>>,
     pruning_limit: Mutex<Option<PruningLimit>>,
+    lacks_ceremony: AtomicBool,
+    process_id: Hash,
 }
 
 impl Ledger {
@@ -181,6 +184,9 @@ impl Ledger {
             change_status: Mutex::default(),
             ceremony_store: OnceLock::new(),
             pruning_limit: Mutex::default(),
+            lacks_ceremony: AtomicBool::new(false),
+            // The standard library seeds each `RandomState` from the operating system.
+            process_id: Hash::compute(&[&RandomState::new().hash_one(()).to_le_bytes()]),
             chain: Mutex::new(Chain {
                 heights: [tip_height, tip_height, saved_height],
                 next_slot_time_ms,
@@ -214,6 +220,16 @@ impl Ledger {
 
     pub(crate) fn get_pruning_limit(&self) -> Option<PruningLimit> {
         *self.pruning_limit.lock()
+    }
+
+    /// Records whether the node lacks a part of a ceremony that it needs, and whose blocks are pruned.
+    pub fn set_ceremony_damage(&self, is_damaged: bool) {
+        self.lacks_ceremony.store(is_damaged, SeqCst);
+    }
+
+    /// Whether that holds, or the start of an epoch is known to be damaged.
+    pub fn has_damaged_files(&self) -> bool {
+        self.lacks_ceremony.load(SeqCst) || self.reader.find_damaged_epoch().is_some()
     }
 
     pub(crate) fn ensure_retained(&self, height: Height) -> Result<()> {
@@ -303,7 +319,14 @@ impl Ledger {
 
     /// Call it before any certificate of the epoch is published, and at the start for the latest stored epoch.
     pub fn publish_epoch(&self, start: Arc<EpochStart>) {
+        let validator_index = self.chain.lock().validator_index;
+        self.publish_epoch_with_index(start, validator_index);
+    }
+
+    /// Also sets the index, so that no status has the new epoch with the old index.
+    pub fn publish_epoch_with_index(&self, start: Arc<EpochStart>, validator_index: Option<ValidatorIndex>) {
         let (stored_epoch, mut chain) = (self.reader.get_epoch(), self.chain.lock());
+        chain.validator_index = validator_index;
         chain.epoch_starts.retain(|start| start.info.epoch > stored_epoch);
         chain.epoch_info = start.info.clone();
         chain.epoch_starts.push(start);
@@ -386,6 +409,7 @@ impl Ledger {
             earliest_height,
             archive: is_archive,
             archived_height: if is_archive { saved_height.min(intact_height) } else { 0 },
+            archive_process_id: is_archive.then_some(self.process_id),
             chain_id: Some(self.genesis.chain_id),
             not_ready_reason: progress.not_ready_reason,
             down_validators,

@@ -128,13 +128,18 @@ fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
     let help = "Time from a block's slot to each level, recorded while the validator is ready";
     registry.register("finality_latency_seconds", help, api.ledger.latencies.histograms.clone());
     let backlog = status.preliminary_height - status.full_height;
-    let damaged_count = api.ledger.reader.get_damaged_heights().len() as u64;
+    let damaged_count = api.ledger.reader.get_damaged_count();
     register_gauges(
         registry,
         [
             ("epoch", "The latest epoch that the node has entered", status.epoch),
             ("combine_backlog", "Heights that are preliminary but not yet full", backlog),
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
+            (
+                "damaged_files",
+                "1 while an epoch or a copy of a ceremony awaits repair",
+                api.ledger.has_damaged_files().into(),
+            ),
             ("earliest_height", "The lowest height that is not pruned", status.earliest_height),
         ],
     );

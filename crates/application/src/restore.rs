@@ -17,7 +17,7 @@ use crate::{
     },
     handshake::build_info_request,
     interface::Options,
-    process::ApplicationProcess,
+    process::{ApplicationProcess, ProcessError},
     supervisor::{CONNECT_INTERVAL, Connections, LOCK_FILE},
 };
 
@@ -51,9 +51,16 @@ impl Restorer {
         std::fs::create_dir_all(directory)
             .map_err(|error| describe_failure(format!("cannot create {}: {error}", directory.display())))?;
         let spawn_process = |command| ApplicationProcess::spawn(command, address, &directory.join(LOCK_FILE));
-        let mut process =
-            options.command.as_ref().map(spawn_process).transpose().map_err(describe_failure)?;
         let deadline = Instant::now() + CONNECT_TIMEOUT;
+        let mut process = loop {
+            match options.command.as_ref().map(spawn_process).transpose() {
+                // The child of a killed node ends a little later.
+                Err(ProcessError::StillRunning(_)) if Instant::now() < deadline => {
+                    sleep(CONNECT_INTERVAL).await
+                }
+                result => break result.map_err(describe_failure)?,
+            }
+        };
         let open_connection = async || loop {
             match Connection::open(address).await {
                 Ok(connection) => return Ok(connection),

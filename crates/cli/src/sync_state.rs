@@ -28,9 +28,8 @@ pub struct SyncStateArguments {
 pub fn run_sync_state(
     SyncStateArguments { config, endpoints, json }: SyncStateArguments,
 ) -> anyhow::Result<()> {
-    let NodeConfig { upstreams, archives, .. } = NodeConfig::read(&config)?;
     let mut urls = Vec::new();
-    for url in [endpoints, upstreams, archives].concat() {
+    for url in [endpoints, NodeConfig::read(&config)?.list_history_urls()].concat() {
         urls.extend((!urls.contains(&url)).then_some(url));
     }
     Endpoints::new(&urls, Options::default()).map_err(BadInput::wrap)?;

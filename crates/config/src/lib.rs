@@ -7,6 +7,7 @@
 
 mod address;
 mod application;
+mod archive;
 mod ceremony;
 mod change;
 mod error;
@@ -25,6 +26,7 @@ mod vote_log;
 
 pub use address::{AddressChange, MovedAddresses, change_address};
 pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
+pub use archive::{check_archive, mark_archive};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use change::{ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};
@@ -45,4 +47,4 @@ pub use setup::{
 pub use setup_chain::{SetupChain, SetupChainOptions};
 pub use tiercert_dkg::RosterEntry;
 pub use tiercert_types::rules::VALIDATOR_COUNTS;
-pub use vote_log::{check_directory_owner, mark_archive, mark_log_current, mark_log_restored};
+pub use vote_log::{check_directory_owner, mark_log_current, mark_log_restored};

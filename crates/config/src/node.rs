@@ -56,6 +56,9 @@ pub struct NodeConfig {
     /// The API URLs from which a follower copies the chain.
     #[serde(default, skip_serializing_if = "is_default")]
     pub upstreams: Vec<String>,
+    /// Marks `data_dir` to keep every block, also a new one after the loss of a disk.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub archive: bool,
     /// The API URLs of nodes that keep every block. With them, this node prunes down to the chain's `retain_blocks`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub archives: Vec<String>,
@@ -163,6 +166,7 @@ impl NodeConfig {
             genesis: GENESIS_FILE.into(),
             chain_id,
             upstreams,
+            archive: false,
             archives: Vec::new(),
             vote_key: None,
             transport_key: None,
@@ -174,6 +178,12 @@ impl NodeConfig {
             application: None,
             development: DevelopmentConfig::default(),
         }
+    }
+
+    /// Returns the upstreams, and then the other archives.
+    pub fn list_history_urls(&self) -> Vec<String> {
+        let archives = self.archives.iter().filter(|url| !self.upstreams.contains(url));
+        self.upstreams.iter().chain(archives).cloned().collect()
     }
 
     /// Reads the file at `path`, and resolves the relative paths in it.
@@ -258,6 +268,9 @@ impl NodeConfig {
 
     pub(crate) fn check(&self, genesis: &Genesis) -> Check {
         self.check_role()?;
+        if (1..self.archives.len()).any(|index| self.archives[..index].contains(&self.archives[index])) {
+            return Err("archives lists a URL twice".into());
+        }
         ApplicationConfig::check(self.application.as_ref(), genesis)?;
         let last_index = genesis.validators.len() as u32 - 1;
         self.index.map_or(Ok(()), |index| check_range("index", index, 0..=last_index))?;

@@ -103,12 +103,3 @@ pub fn check_directory_owner(path: &Path) -> Result<()> {
     }
     Ok(())
 }
-
-/// Durably forbids the data directory of the node at `config_path` to prune.
-pub fn mark_archive(config_path: &Path) -> Result<()> {
-    let config = NodeConfig::read(config_path)?;
-    let genesis = read_genesis(&config.genesis)?;
-    let owner = NodeKeys::read(&config)?
-        .map_or(Owner::Follower, |keys| Owner::from_vote_key(&genesis, &keys.vote_key));
-    Ok(tiercert_storage::mark_archive(&config.data_dir, config.chain_id, owner)?)
-}

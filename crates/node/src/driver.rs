@@ -10,7 +10,7 @@ use futures::StreamExt;
 use tiercert_api::Command;
 use tiercert_faults::FaultInjector;
 use tiercert_network::{Event, Priority};
-use tiercert_protocol::{Envelope, Input, Output, Supervisor, SyncId, Validator};
+use tiercert_protocol::{Envelope, Input, Message, Output, Retention, Supervisor, SyncId, Validator};
 use tiercert_types::{
     PeerId, Record,
     development::{Diagnostics, Faults, PeerPath, TransportStatistics},
@@ -49,6 +49,8 @@ pub struct Driver<'a> {
     pub submission_requests: SubmissionRequests,
     /// See [`Completion::EpochEnded`].
     pub has_epoch_ended: bool,
+    /// The one that the protocol knows.
+    pub retention: Retention,
 }
 
 #[derive(PartialEq)]
@@ -182,6 +184,11 @@ impl Driver<'_> {
                 self.service.network.send(recipient, bytes, priority)
             }
             Completion::Repair(record @ Record::EpochStart(_)) => self.node.log.append(record),
+            // The validator verifies it again, as it does a peer's copy.
+            Completion::Repair(Record::Final(block)) => {
+                let bytes = borsh::to_vec(&block).and_then(|encoded| Message::encode_stored(&encoded));
+                self.handle_completion(Completion::ReadableBlock(bytes.expect("a block has a header")))
+            }
             Completion::Stall { is_stalled } => self.service.update_guests(is_stalled),
             Completion::EpochEnded(epoch) => {
                 self.has_epoch_ended |= epoch == self.supervisor.get_epoch_info().epoch
@@ -203,6 +210,10 @@ impl Driver<'_> {
         // Every store vote is cast and released below, so it follows all damage that any thread has found.
         if let Some(input) = self.node.damage.take_input() {
             self.handle_input(input);
+        }
+        let retention = self.node.damage.get_retention();
+        if std::mem::replace(&mut self.retention, retention) != retention {
+            self.handle_input(Input::Retention(retention));
         }
         while self.supervisor.advance(self.node.clock.read()) {
             self.execute_outputs();
@@ -360,7 +371,9 @@ impl Driver<'_> {
                 }
                 Output::Peers(peers) => self.service.set_protocol_peers(peers),
                 Output::EpochEntered(start) => {
-                    self.node.ledger.publish_epoch(start);
+                    let index =
+                        self.supervisor.get_validator().map(|validator| validator.get_identity().index);
+                    self.node.ledger.publish_epoch_with_index(start, index);
                     self.apply_epoch();
                 }
                 Output::Preliminary { block, aggregate } => {

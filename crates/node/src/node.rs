@@ -29,7 +29,7 @@ use crate::{
     log_writer::LogWriter,
     nonce_requests::NonceRequests,
     notifier::Notifier,
-    pruning::{archives::connect_archives, start_pruning, warn_if_past_retention},
+    pruning::{archives::connect_archives, start_pruning, warn_while_past_retention},
     scrub::{DamageMonitor, start_scrub},
     store::Store,
     threads::spawn_thread,
@@ -84,7 +84,7 @@ impl Node {
         stop_signals: [Signal; 2],
     ) -> Result<(Self, Channels)> {
         let Store { writer, reader, durable_state } = store;
-        let archives = connect_archives(&config, &reader)?;
+        let archives = connect_archives(&config)?;
         let (transaction_index, unindexed_heights) = rebuild_transaction_index(&genesis, &reader)?;
         let transaction_index = Arc::new(RwLock::new(transaction_index));
         let (index, saved) = (config.index.map(ValidatorIndex), durable_state.saved.clone());
@@ -107,8 +107,7 @@ impl Node {
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let application =
             start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
-        warn_if_past_retention(&resources, log.get_state().tip.as_ref());
-        archives.map_or(Ok(()), |archives| start_pruning(resources, archives, application.as_ref()))?;
+        start_pruning(resources.clone(), archives, application.as_ref())?;
         let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
         let api = tiercert_api::serve(
             api_listener,
@@ -121,6 +120,7 @@ impl Node {
         );
         let api_runtime =
             Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
+        api_runtime.spawn(warn_while_past_retention(resources));
         let (control_sender, control_commands) = mpsc::channel(1);
         api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
         let node = Self {
@@ -132,7 +132,7 @@ impl Node {
                 api_runtime.shutdown_background();
                 result
             })?,
-            damage: DamageMonitor::new(reader.clone(), progress_file),
+            damage: DamageMonitor::new(reader.clone(), progress_file, ledger.clone()),
             ceremony,
             clock: Clock::new(),
             nonce_requests: NonceRequests::default(),

@@ -46,10 +46,7 @@ struct ResultsRepairer {
 pub fn start_results_repair(node: &Node, gateway: Option<Arc<GatewayClient>>) -> Result<()> {
     let Some(host) = &node.application else { return Ok(()) };
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
-    let config = NodeConfig {
-        upstreams: [&node.config.upstreams[..], &node.config.archives].concat(),
-        ..node.config.clone()
-    };
+    let config = NodeConfig { upstreams: node.config.list_history_urls(), ..node.config.clone() };
     let repairer = ResultsRepairer { host: Arc::downgrade(host), config, gateway, sources: None };
     spawn_thread("results-repair", move || runtime.block_on(repairer.repair_until_stopped())).map(drop)
 }

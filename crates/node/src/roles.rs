@@ -54,13 +54,8 @@ fn run_validator(
         unindexed_heights: node.unindexed_heights.clone(),
         seed: rand::random(),
     };
-    let repairer = Repairer {
-        genesis: genesis.clone(),
-        reader: reader.clone(),
-        upstreams: Upstreams::new(&node.config, Some(service.gateway.clone()))?,
-        completions: node.completion_sender.clone(),
-    };
-    let epoch_watcher = node.http_runtime.spawn(repairer.watch_epochs());
+    let repairer = Repairer::new(node, Some(service.gateway.clone()))?;
+    let repair_task = node.http_runtime.spawn(repairer.assist_validator());
     let unreachable_peers = service.network.list_unreachable_peers().into_iter();
     let first_inputs = unreachable_peers
         .map(|peer| Input::Reachability { peer, is_reachable: false })
@@ -74,11 +69,12 @@ fn run_validator(
         submission_requests: Default::default(),
         worker: Worker::start(info.epoch, node.completion_sender.clone())?,
         has_epoch_ended: false,
+        retention: Default::default(),
         service,
         node,
     };
     let exit = driver.run(channels, first_inputs);
-    epoch_watcher.abort();
+    repair_task.abort();
     let transactions = Vec::from_iter(
         driver.supervisor.into_accepted_transactions().into_iter().map(|(transaction, _)| transaction),
     );

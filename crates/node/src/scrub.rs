@@ -1,12 +1,16 @@
 //! Runs the scrub on a thread of its own, and repairs damaged heights that have become readable again.
 
 use std::{
-    sync::mpsc::{SyncSender, sync_channel},
+    sync::{
+        Arc,
+        mpsc::{SyncSender, sync_channel},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message};
+use tiercert_api::Ledger;
+use tiercert_protocol::{Input, MAX_ANSWER_BYTES, Message, Retention};
 use tiercert_storage::{ProgressFile, Reader, SCRUB_INTERVAL, Scrubber};
 use tiercert_types::{Height, PeerId};
 use tokio::sync::mpsc;
@@ -82,14 +86,20 @@ fn store_damage(progress_file: &ProgressFile) {
 pub struct DamageMonitor {
     reader: Reader,
     progress_file: ProgressFile,
+    ledger: Arc<Ledger>,
     /// Wakes the `damage` thread, which exists from the first damage on.
     store_requests: Option<SyncSender<()>>,
     warned_at: Option<Instant>,
 }
 
 impl DamageMonitor {
-    pub fn new(reader: Reader, progress_file: ProgressFile) -> Self {
-        Self { reader, progress_file, store_requests: None, warned_at: None }
+    pub fn new(reader: Reader, progress_file: ProgressFile, ledger: Arc<Ledger>) -> Self {
+        Self { reader, progress_file, ledger, store_requests: None, warned_at: None }
+    }
+
+    pub fn get_retention(&self) -> Retention {
+        let earliest_height = self.reader.get_earliest_height();
+        Retention { earliest_height, has_damaged_files: self.ledger.has_damaged_files() }
     }
 
     fn request_store(&mut self) {

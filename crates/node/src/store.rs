@@ -1,8 +1,8 @@
 //! Opens a node's data directory.
 
 use anyhow::Result;
-use tiercert_config::NodeConfig;
-use tiercert_storage::{Owner, Reader, Writer};
+use tiercert_config::{NodeConfig, check_archive};
+use tiercert_storage::{Error, Owner, Reader, Writer, mark_archive};
 use tiercert_types::{DurableState, Epoch, Genesis, PublicKey};
 
 /// An open data directory.
@@ -15,8 +15,16 @@ pub struct Store {
 /// A node without `vote_key` has no vote log.
 pub fn open_store(config: &NodeConfig, genesis: &Genesis, vote_key: Option<PublicKey>) -> Result<Store> {
     let owner = vote_key.map_or(Owner::Follower, |vote_key| Owner::from_vote_key(genesis, &vote_key));
+    if config.archive {
+        match mark_archive(&config.data_dir, genesis.chain_id, owner) {
+            // `check_archive` reports that.
+            Err(Error::Pruned { .. }) => {}
+            result => result?,
+        }
+    }
     let (mut writer, reader, mut durable_state) =
         tiercert_storage::open(&config.data_dir, genesis.chain_id, owner)?;
+    check_archive(config, &reader)?;
     if vote_key.is_some() {
         let is_outdated = writer.attach_floor_file(config.get_floor_path())?;
         durable_state.is_copy |= is_outdated || (!durable_state.is_lost && writer.is_restored());

@@ -131,9 +131,7 @@ fn is_needed(permit: &Permit, chain: &Chain) -> bool {
                 view > chain.get_tree().get_highest_view()
             }
             // The latest one also serves as a claim to be active. None may leave while a block is known to be damaged.
-            Statement::Store { height } => {
-                height >= chain.get_highest_saved() && chain.damage.get_heights().is_empty()
-            }
+            Statement::Store { height } => height >= chain.get_highest_saved() && chain.damage.is_empty(),
             statement => !chain.is_certified(&statement),
         },
     }

@@ -93,6 +93,8 @@ pub enum Input<Peer = ValidatorIndex> {
     },
     /// Further stored heights that are unreadable. They are fetched again, and store votes pause meanwhile.
     DamagedHeights(Vec<Height>),
+    /// It replaces the previous one, which is the default at the start of a process.
+    Retention(Retention),
     /// One block of an [`Output::SendFinalBlocks`] was sent. It counts against the budget of `recipient`.
     FinalBlockSent {
         recipient: Peer,
@@ -179,6 +181,7 @@ impl<Peer> Input<Peer> {
             Self::Synced(sync_id) => Input::Synced(sync_id),
             Self::JobFinished(result) => Input::JobFinished(result),
             Self::DamagedHeights(heights) => Input::DamagedHeights(heights),
+            Self::Retention(retention) => Input::Retention(retention),
             Self::NextEpoch(next_epoch) => Input::NextEpoch(next_epoch),
             Self::Application(report) => Input::Application(report),
             Self::Evict(id) => Input::Evict(id),
@@ -227,4 +230,19 @@ pub enum Admission {
     Accepted,
     /// It waits for credit. [`Validator::take_decision`](crate::Validator::take_decision) returns its result within 2 s.
     Deferred,
+}
+
+/// The state of the data directory, apart from its damaged heights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// The lower heights are pruned, so they need no repair.
+    pub earliest_height: Height,
+    /// Whether it lacks the start of an epoch, or a part of a ceremony whose blocks are pruned.
+    pub has_damaged_files: bool,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { earliest_height: Height(1), has_damaged_files: false }
+    }
 }

@@ -58,7 +58,8 @@ pub use coding::{StripeLayout, StripeSet};
 pub use forced_handover::ForceError;
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{
-    Admission, ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Setup, Start, SyncId, Ticket,
+    Admission, ApplicationReport, CeremonyUpdate, ExecutionCost, Input, Output, Retention, Setup, Start,
+    SyncId, Ticket,
 };
 pub use job::{Job, JobResult};
 pub use message::{

@@ -205,6 +205,7 @@ impl Validator {
                 self.context.failures.set_reachable(peer, is_reachable)
             }
             Input::DamagedHeights(heights) => self.chain.damage.insert_heights(heights),
+            Input::Retention(retention) => self.chain.damage.set_retention(retention),
             Input::FinalBlockSent { recipient, byte_count, .. } => {
                 self.budget.charge_work(
                     Account::Transfers,

@@ -9,8 +9,8 @@ use parking_lot::RwLock;
 use rand::RngExt;
 use tiercert_faults::FaultInjector;
 use tiercert_protocol::{
-    Admission, BlockId, ChainIdentity, Input, Message, NodeIdentity, Setup, Start, Supervisor, Ticket, Time,
-    Validator,
+    Admission, BlockId, ChainIdentity, Input, Message, NodeIdentity, Retention, Setup, Start, Supervisor,
+    Ticket, Time, Validator,
 };
 use tiercert_types::{
     Aggregate, Bitmap, Block, ClientId, EpochInfo, FinalBlock, Genesis, GenesisValidator, Hash, Height,
@@ -238,6 +238,12 @@ impl Simulation {
         damaged_heights.insert(height);
         let input = Input::DamagedHeights(damaged_heights.iter().copied().collect());
         self.schedule(self.now_us, process, Event::Input(input));
+    }
+
+    /// Reports `retention` to `process`, whose damage below the earliest height thereby ends.
+    pub fn set_retention(&mut self, process: ProcessId, retention: Retention) {
+        self.processes[process].disk.damaged_heights.retain(|&height| height >= retention.earliest_height);
+        self.schedule(self.now_us, process, Event::Input(Input::Retention(retention)));
     }
 
     /// Stops `process`, and makes its stored blocks from `height` on fail their checksums.

@@ -35,7 +35,7 @@ pub use epochs::read_latest_epoch_start;
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
 pub use owner::Owner;
-pub use reader::{HistoryPin, Reader};
+pub use reader::Reader;
 pub use recovery::{open, open_with_limits};
 pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};
 pub use writer::{Limits, Writer};

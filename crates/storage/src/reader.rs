@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::{Range, RangeInclusive},
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,8 +32,6 @@ pub struct Catalog {
     pub pruned_height: Height,
     /// Whether this process may delete pruned segments.
     pub is_pruning_requested: bool,
-    /// The height of each [`HistoryPin`].
-    pinned_heights: Vec<Weak<Height>>,
     /// The epochs whose stored start is damaged or missing.
     pub damaged_epochs: RangeSet<u64>,
     /// The number and the file of the active segment, which stays readable across its rename.
@@ -56,11 +54,6 @@ impl Catalog {
         self.damaged.remove(0..self.pruned_height.0 + 1);
         self.unreported.remove(0..self.pruned_height.0 + 1);
     }
-}
-
-/// Keeps a height and all later ones from being pruned, until it is dropped.
-pub struct HistoryPin {
-    _height: Arc<Height>,
 }
 
 pub struct Shared {
@@ -99,7 +92,7 @@ impl Reader {
         self.0.is_archive
     }
 
-    /// Prunes the heights below `height`, except for the tip and pinned ones, and returns the earliest height.
+    /// Prunes the heights below `height`, except for the tip, and returns the earliest height.
     ///
     /// It does no I/O. The next change of segment makes the result durable, and the steps of the [`crate::Scrubber`] delete
     /// segments after one more. A restart before that can bring heights back.
@@ -108,20 +101,10 @@ impl Reader {
             return Err(Error::Archive { path: self.0.directory.clone() });
         }
         let mut catalog = self.0.catalog.lock();
-        let pinned_heights = catalog.pinned_heights.iter().filter_map(|pin| Some(*pin.upgrade()?));
-        let earliest_height = pinned_heights.fold(height.min(catalog.tip_height), Height::min);
+        let earliest_height = height.min(catalog.tip_height);
         catalog.raise_pruned_height(earliest_height.saturating_sub(1));
         catalog.is_pruning_requested = true;
         Ok(catalog.pruned_height + 1)
-    }
-
-    /// Makes pruning wait for a reader that needs the heights from `height` on. Fails if `height` is pruned already.
-    pub fn pin_history(&self, height: Height) -> Result<HistoryPin> {
-        let (mut catalog, pinned_height) = (self.0.catalog.lock(), Arc::new(height));
-        ensure_retained(&catalog, height.max(Height(1)))?;
-        catalog.pinned_heights.retain(|pin| pin.strong_count() > 0);
-        catalog.pinned_heights.push(Arc::downgrade(&pinned_height));
-        Ok(HistoryPin { _height: pinned_height })
     }
 
     /// The latest epoch that the log has durably entered.

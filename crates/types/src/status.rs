@@ -160,6 +160,9 @@ pub struct Status {
     /// On an archive: every block up to it is saved, synced and not known to be damaged. Otherwise 0.
     #[serde(default)]
     pub archived_height: u64,
+    /// On an archive: a random value of its process, which shows that two URLs name one node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_process_id: Option<Hash>,
     pub chain_id: Option<Hash>,
     /// Null if `state` is `ready`, and while the validator shuts down.
     pub not_ready_reason: Option<NotReadyReason>,

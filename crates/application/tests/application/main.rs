@@ -6,4 +6,5 @@ mod genesis;
 mod mempool;
 mod mock;
 mod process;
+mod restore;
 mod socket;

@@ -26,6 +26,9 @@ use tiercert_application::{
 };
 use tiercert_types::Hash;
 
+/// That of every restored state.
+pub const SNAPSHOT_HEIGHT: i64 = 40;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     pub height: i64,
@@ -71,6 +74,7 @@ fn describe_call(request: &Request) -> String {
     match request {
         Request::FinalizeBlock(request) => format!("FinalizeBlock {}", request.height),
         Request::CheckTx(request) => format!("{:?} {}", request.r#type(), request.tx.escape_ascii()),
+        Request::ApplySnapshotChunk(request) => format!("Chunk {}", request.index),
         other => format!("{other:?}").split('(').next().unwrap().into(),
     }
 }
@@ -160,6 +164,21 @@ impl Process {
             Request::ListSnapshots(_) => {
                 let snapshots = (1..=height as u64).map(|height| Snapshot { height, ..Default::default() });
                 Response::ListSnapshots(ResponseListSnapshots { snapshots: snapshots.collect() })
+            }
+            Request::OfferSnapshot(_) => Response::OfferSnapshot(ResponseOfferSnapshot {
+                result: response_offer_snapshot::Result::Accept as i32,
+            }),
+            // The last chunk is the state's `app_hash`.
+            Request::ApplySnapshotChunk(request) => {
+                if let Ok(app_hash) = request.chunk[..].try_into() {
+                    self.committed = State {
+                        height: SNAPSHOT_HEIGHT,
+                        counter: 0,
+                        app_hash: tiercert_types::ByteArray(app_hash),
+                    };
+                }
+                let result = response_apply_snapshot_chunk::Result::Accept as i32;
+                Response::ApplySnapshotChunk(ResponseApplySnapshotChunk { result, ..Default::default() })
             }
             other => panic!("unexpected request {other:?}"),
         }
@@ -312,13 +331,18 @@ pub fn start_node() -> (TestNode, Fixture) {
 }
 
 pub fn start_node_with(genesis_text: &str, prepare: impl FnOnce(&mut Options, &Mock)) -> (TestNode, Fixture) {
-    let directory = TempDir::new().unwrap();
-    let mut options = create_options(directory.path(), genesis_text);
-    let mock = Mock::listen(&options.address);
-    prepare(&mut options, &mock);
+    let (mut options, fixture) = start_mock(genesis_text);
+    prepare(&mut options, &fixture);
     let node = TestNode::start(options, Arc::default());
     node.wait_until_executed();
-    (node, Fixture { mock, _directory: directory })
+    (node, fixture)
+}
+
+pub fn start_mock(genesis_text: &str) -> (Options, Fixture) {
+    let directory = TempDir::new().unwrap();
+    let options = create_options(directory.path(), genesis_text);
+    let mock = Mock::listen(&options.address);
+    (options, Fixture { mock, _directory: directory })
 }
 
 pub fn store_block(node: &TestNode, payloads: &[&str]) {

@@ -1,6 +1,6 @@
 //! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain or its archives.
 
-use std::{fs, io};
+use std::{fs, io, os::fd::AsRawFd};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -85,7 +85,13 @@ impl CeremonyFiles {
     }
 
     pub fn read_block(&self, height: Height) -> Result<Option<CeremonyBlock>> {
-        self.read_value(&format!("{BLOCK_DIRECTORY}/{height}"))
+        let name = format!("{BLOCK_DIRECTORY}/{height}");
+        // The page cache would hide damage of the disk.
+        if let Ok(file) = fs::File::open(self.config.data_dir.join(&name)) {
+            // SAFETY: the descriptor is open, and the advice changes no content.
+            unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+        }
+        self.read_value(&name)
     }
 
     pub fn write_block(&self, block: &CeremonyBlock) -> Result<()> {

@@ -96,6 +96,15 @@ pub fn run_follower(
     Ok(result?.then_some(Promotion { start, early_messages }))
 }
 
+fn describe_stream_failure(failure: &Failure) -> String {
+    match failure.get_code() {
+        Some("pruned") => format!(
+            "{failure}. Add an archive to `upstreams`, or stop this node and run `tiercert sync-state`"
+        ),
+        _ => failure.to_string(),
+    }
+}
+
 struct Driver<'a> {
     node: &'a mut Node,
     follower: Follower,
@@ -113,11 +122,8 @@ struct Driver<'a> {
 impl Driver<'_> {
     /// Returns `false` after a signal.
     async fn run(&mut self, channels: &mut Channels) -> Result<bool> {
-        let completions = self.node.completion_sender.clone();
-        let (genesis, reader) = (self.node.genesis.clone(), self.node.reader.clone());
-        let mut repairer = pin!(
-            Repairer { genesis, reader, upstreams: self.upstreams.clone(), completions }.repair_forever()
-        );
+        let gateway = self.standby.as_ref().map(|standby| standby.service.gateway.clone());
+        let mut repairer = pin!(Repairer::new(self.node, gateway)?.repair_forever());
         let [interrupt, terminate] = &mut channels.stop_signals;
         let (mut stall_timer, mut previous_height) = (interval(STALL_CHECK_INTERVAL), None);
         stall_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -131,7 +137,7 @@ impl Driver<'_> {
                 _ = terminate.recv() => return Ok(false),
                 chunk = self.stream.next() => self.handle_input(match chunk {
                     Some(Ok(bytes)) => FollowerInput::StreamBytes(bytes),
-                    Some(Err(failure)) => FollowerInput::StreamClosed(failure.to_string()),
+                    Some(Err(failure)) => FollowerInput::StreamClosed(describe_stream_failure(&failure)),
                     None => FollowerInput::StreamClosed("it ended the stream".into()),
                 }),
                 Some(input) = self.nonce_answers.next() => self.handle_input(input),

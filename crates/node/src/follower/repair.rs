@@ -1,42 +1,81 @@
-//! Fetches damaged blocks and epochs again from the upstreams, and learns from them that an epoch has ended.
+//! Fetches damaged blocks and epochs again from the upstreams and the archives, and learns from them that an epoch has ended.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use tiercert_config::NodeConfig;
 use tiercert_protocol::follower::EpochVerifier;
 use tiercert_storage::Reader;
 use tiercert_types::{Epoch, EpochStart, FinalBlock, Genesis, Height, Record, replication::StreamRequest};
 use tokio::{sync::mpsc, time::sleep};
 
-use crate::{completion::Completion, record_stream::RecordStream, upstreams::Upstreams};
+use crate::{
+    completion::Completion, gateway::GatewayClient, node::Node, record_stream::RecordStream,
+    upstreams::Upstreams,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Repairer {
-    pub genesis: Arc<Genesis>,
-    pub reader: Reader,
-    pub upstreams: Upstreams,
-    pub completions: mpsc::Sender<Completion>,
+    genesis: Arc<Genesis>,
+    reader: Reader,
+    upstreams: Upstreams,
+    completions: mpsc::Sender<Completion>,
 }
 
 impl Repairer {
+    pub fn new(node: &Node, gateway: Option<Arc<GatewayClient>>) -> Result<Self> {
+        let config = NodeConfig { upstreams: node.config.list_history_urls(), ..node.config.clone() };
+        Ok(Self {
+            genesis: node.genesis.clone(),
+            reader: node.reader.clone(),
+            upstreams: Upstreams::new(&config, gateway)?,
+            completions: node.completion_sender.clone(),
+        })
+    }
+
     /// Each attempt starts from what is still damaged, so a partial failure skips no height.
     pub async fn repair_forever(self) -> Infallible {
         let mut upstream = 0;
         loop {
             sleep(CHECK_INTERVAL).await;
-            let mut result = self.repair_epoch(upstream).await;
-            for range in self.reader.get_damaged_ranges() {
-                if result.as_ref().is_err_and(|error| error.is::<tokio::time::error::Elapsed>()) {
-                    break;
-                }
-                result = self.repair_blocks(upstream, *range.start(), *range.end()).await.and(result);
-            }
-            if let Err(error) = result {
+            let result = self.repair_epoch(upstream).await;
+            if let Err(error) = self.repair_ranges(upstream, result).await {
                 tracing::debug!(upstream, "a repair failed: {error:#}");
                 upstream = (upstream + 1) % self.upstreams.get_count();
             }
+        }
+    }
+
+    /// Tries every damaged range, unless `result` or one of them has timed out.
+    async fn repair_ranges(&self, upstream: usize, mut result: Result<()>) -> Result<()> {
+        for range in self.reader.get_damaged_ranges() {
+            if result.as_ref().is_err_and(|error| error.is::<tokio::time::error::Elapsed>()) {
+                break;
+            }
+            result = self.repair_blocks(upstream, *range.start(), *range.end()).await.and(result);
+        }
+        result
+    }
+
+    pub async fn assist_validator(self) {
+        tokio::join!(self.watch_epochs(), self.repair_stalled_blocks());
+    }
+
+    /// A validator's protocol repairs blocks from its peers. All of those may have pruned one, so the URLs are asked
+    /// whenever that repair makes no progress.
+    async fn repair_stalled_blocks(&self) {
+        let mut previous_ranges = Vec::new();
+        for upstream in (0..self.upstreams.get_url_count()).cycle() {
+            sleep(STALL_CHECK_INTERVAL).await;
+            let ranges = self.reader.get_damaged_ranges();
+            let is_stalled = ranges.first().is_some_and(|lowest| previous_ranges.contains(lowest));
+            if is_stalled && let Err(error) = self.repair_ranges(upstream, Ok(())).await {
+                tracing::debug!(upstream, "a repair failed: {error:#}");
+            }
+            previous_ranges = ranges;
         }
     }
 
@@ -70,9 +109,9 @@ impl Repairer {
             .await
     }
 
-    /// The task of a validator, whose protocol repairs blocks itself. While it stores no block, this also asks the
-    /// configured upstreams and its guests whether its epoch has ended: all the peers that it knows may have left since.
-    pub async fn watch_epochs(self) {
+    /// Repairs a validator's epochs. While it stores no block, this also asks the URLs and its guests whether its epoch
+    /// has ended: all the peers that it knows may have left since.
+    async fn watch_epochs(&self) {
         let (mut previous_height, mut was_stalled) = (None, true);
         for upstream in 0_usize.. {
             let (epoch, tip_height) = (self.reader.get_epoch(), self.reader.get_tip_height());

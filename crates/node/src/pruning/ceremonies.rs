@@ -10,20 +10,25 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use tiercert_api::Ledger;
 use tiercert_client::Endpoints;
-use tiercert_dkg::Checkpoint;
+use tiercert_dkg::{Ceremony, Checkpoint};
 use tiercert_storage::Reader;
-use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, Genesis, Hash, Height};
+use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, EpochStart, Genesis, Hash, Height};
 
 use crate::ceremony::{CeremonyFiles, find_dealing_epoch, read_epoch};
 
 /// The copies are read again at this interval, which finds damage.
 const CHECK_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// Another node's checkpoint may be this far above the tip, which was read before it.
+pub const MAX_CHECKPOINT_LEAD: u64 = 1024;
 
 pub struct CeremonyKeeper {
     reader: Reader,
     genesis: Arc<Genesis>,
     files: Arc<CeremonyFiles>,
+    /// That of a running node, which learns of damage.
+    ledger: Option<Arc<Ledger>>,
     /// The log's epoch at the last complete check of the copies, and its time.
     checked: Option<(Epoch, Instant)>,
 }
@@ -58,84 +63,158 @@ pub async fn fetch_checkpoint(
 }
 
 impl CeremonyKeeper {
-    pub fn new(reader: Reader, genesis: Arc<Genesis>, files: Arc<CeremonyFiles>) -> Self {
-        Self { reader, genesis, files, checked: None }
+    pub fn new(
+        reader: Reader,
+        genesis: Arc<Genesis>,
+        files: Arc<CeremonyFiles>,
+        ledger: Option<Arc<Ledger>>,
+    ) -> Self {
+        Self { reader, genesis, files, ledger, checked: None }
+    }
+
+    fn report_damage(&self, is_damaged: bool) {
+        self.ledger.iter().for_each(|ledger| ledger.set_ceremony_damage(is_damaged));
+    }
+
+    /// Fetches a file that the node lacks. Store votes pause from now on, until a check is complete.
+    async fn fetch_lost_file<T>(
+        &self,
+        sources: Option<&Endpoints>,
+        fetch: impl AsyncFn(&Endpoints, usize) -> Result<T>,
+    ) -> Result<T> {
+        self.report_damage(true);
+        let sources = sources.context("the configuration lists neither `archives` nor `upstreams`")?;
+        fetch_from_any(sources, async |index| fetch(sources, index).await).await
     }
 
     /// Returns the height from which the `ceremony` thread needs the log. The earlier blocks that it needs are copied.
-    pub async fn find_first_needed_height(&mut self, sources: &Endpoints) -> Result<Height> {
-        let (epoch, earliest_height) = (self.reader.get_epoch(), self.reader.get_earliest_height());
-        if !self.checked.is_some_and(|(checked, time)| checked == epoch && time.elapsed() < CHECK_INTERVAL) {
-            ensure!(self.copy_dealing_ceremony(sources).await?, "the last ceremony is not evaluated yet");
+    pub async fn find_first_needed_height(&mut self, sources: Option<&Endpoints>) -> Result<Height> {
+        let epoch = self.reader.get_epoch();
+        let is_checked =
+            self.checked.is_some_and(|(checked, time)| checked == epoch && time.elapsed() < CHECK_INTERVAL);
+        let uncopied_height =
+            if is_checked { None } else { self.copy_dealing_ceremony(epoch, sources).await? };
+        if !is_checked && uncopied_height.is_none() {
             self.checked = Some((epoch, Instant::now()));
         }
-        if let Some(checkpoint) =
-            self.files.read_checkpoint(epoch)?.filter(|stored| stored.next_height >= earliest_height)
+        let height = self.find_checkpoint_height(epoch, sources).await?;
+        self.report_damage(false);
+        Ok(uncopied_height.unwrap_or(height))
+    }
+
+    async fn find_checkpoint_height(&self, epoch: Epoch, sources: Option<&Endpoints>) -> Result<Height> {
+        let earliest_height = self.reader.get_earliest_height();
+        if let Some(stored) =
+            self.read_checkpoint(epoch).filter(|stored| stored.next_height >= earliest_height)
         {
-            return Ok(checkpoint.next_height);
+            return Ok(stored.next_height);
         }
         let (info, first_height) = read_epoch(&self.genesis, &self.reader, epoch)?;
         if first_height >= earliest_height {
             return Ok(first_height);
         }
-        let heights = earliest_height..=self.reader.get_tip_height() + 1;
-        let fetch = async |index| {
+        let heights = earliest_height..=self.reader.get_tip_height() + MAX_CHECKPOINT_LEAD;
+        let fetch = async |sources: &Endpoints, index| {
             fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), heights.clone()).await
         };
-        let checkpoint = fetch_from_any(sources, fetch)
+        let checkpoint = self
+            .fetch_lost_file(sources, fetch)
             .await
             .with_context(|| format!("the checkpoint of epoch {epoch} is lost"))?;
         self.files.write_checkpoint(&checkpoint).map(|()| checkpoint.next_height)
     }
 
-    /// Returns `false` if the log has all blocks of that ceremony, and the `ceremony` thread has yet to find its start.
-    pub async fn copy_dealing_ceremony(&self, sources: &Endpoints) -> Result<bool> {
-        let Some(epoch) = find_dealing_epoch(&self.genesis, &self.reader, self.reader.get_epoch())? else {
-            return Ok(true);
+    /// An unreadable file counts as a lost one.
+    fn read_checkpoint(&self, epoch: Epoch) -> Option<Checkpoint> {
+        self.files.read_checkpoint(epoch).ok()?
+    }
+
+    /// Copies or checks the ceremony that dealt the shares of `present_epoch`. If the `ceremony` thread has yet to find
+    /// its start in the log, this returns the height from which that thread needs the log.
+    async fn copy_dealing_ceremony(
+        &self,
+        present_epoch: Epoch,
+        sources: Option<&Endpoints>,
+    ) -> Result<Option<Height>> {
+        let Some(epoch) = find_dealing_epoch(&self.genesis, &self.reader, present_epoch)? else {
+            return Ok(None);
         };
         let (info, first_height) = read_epoch(&self.genesis, &self.reader, epoch)?;
         let next_start = self.reader.read_epoch_start(epoch + 1)?.context("the next epoch is not stored")?;
-        let (last_height, earliest_height) =
-            (next_start.last_header.get_height(), self.reader.get_earliest_height());
-        let checkpoint = match self.files.read_checkpoint(epoch)? {
-            Some(checkpoint) if checkpoint.has_started_change() => checkpoint,
-            stored
-                if stored.as_ref().map_or(first_height, |stored| stored.next_height) >= earliest_height =>
-            {
-                return Ok(false);
-            }
-            _ => {
-                let fetch = async |index| {
-                    let chain = (&self.genesis.chain_id, &*info);
-                    let checkpoint =
-                        fetch_checkpoint(sources, index, chain, first_height..=last_height).await?;
-                    ensure!(checkpoint.has_started_change(), "its checkpoint precedes the ceremony");
-                    Ok(checkpoint)
-                };
-                let checkpoint = fetch_from_any(sources, fetch)
-                    .await
-                    .with_context(|| format!("cannot fetch the checkpoint of epoch {epoch}"))?;
-                self.files.write_checkpoint(&checkpoint).map(|()| checkpoint)?
-            }
+        let stored = self.read_checkpoint(epoch);
+        let stored_height = stored.as_ref().map_or(first_height, |stored| stored.next_height);
+        let start_height = if stored.is_some_and(|stored| stored.has_started_change()) {
+            self.copy_blocks(stored_height, &next_start, sources).await.map(|()| stored_height)?
+        } else if stored_height >= self.reader.get_earliest_height() {
+            return Ok(Some(stored_height));
+        } else {
+            let fetch = async |sources: &Endpoints, index| {
+                let heights = first_height..=next_start.last_header.get_height();
+                let checkpoint =
+                    fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), heights).await?;
+                ensure!(checkpoint.has_started_change(), "its checkpoint precedes the ceremony");
+                self.copy_blocks(checkpoint.next_height, &next_start, Some(sources)).await?;
+                self.verify_ceremony(&info, &checkpoint, &next_start).map(|()| checkpoint)
+            };
+            let checkpoint = self
+                .fetch_lost_file(sources, fetch)
+                .await
+                .with_context(|| format!("cannot fetch the ceremony of epoch {epoch}"))?;
+            self.files.write_checkpoint(&checkpoint).map(|()| checkpoint.next_height)?
         };
+        self.files.remove_blocks_below(start_height).map(|()| None)
+    }
+
+    /// No signature covers the height of another node's `checkpoint`, so only a replay shows that it yields the shares.
+    fn verify_ceremony(
+        &self,
+        info: &Arc<EpochInfo>,
+        checkpoint: &Checkpoint,
+        next_start: &EpochStart,
+    ) -> Result<()> {
+        let directory = self.files.config.data_dir.clone();
+        let mut ceremony = Ceremony::new(&self.genesis, info.clone(), checkpoint.clone())
+            .with_spool(move || Ok(Box::new(tempfile::tempfile_in(&directory)?)));
+        for height in checkpoint.next_height.iter_through(next_start.last_header.get_height()) {
+            let block = self
+                .files
+                .read_block(height)?
+                .with_context(|| format!("the copy of height {height} is lost"))?;
+            ceremony.apply_block(&block.header, &block.system_data)?;
+        }
+        ensure!(
+            ceremony.get_next_epoch().is_some_and(|next| next.members == next_start.info.members),
+            "its checkpoint at height {} does not lead to the next epoch",
+            checkpoint.next_height
+        );
+        Ok(())
+    }
+
+    /// Copies the blocks from `first_height` to the last one before `next_start`, unless their copies are intact.
+    async fn copy_blocks(
+        &self,
+        first_height: Height,
+        next_start: &EpochStart,
+        sources: Option<&Endpoints>,
+    ) -> Result<()> {
         // The certified last block authenticates each earlier one through its hash.
         let mut block_hash = next_start.last_header.compute_hash();
-        for height in checkpoint.next_height.iter_through(last_height).rev() {
+        for height in first_height.iter_through(next_start.last_header.get_height()).rev() {
             block_hash = self.copy_block(height, &block_hash, sources).await?.header.parent_hash;
         }
-        self.files.remove_blocks_below(checkpoint.next_height).map(|()| true)
+        Ok(())
     }
 
     async fn copy_block(
         &self,
         height: Height,
         block_hash: &Hash,
-        sources: &Endpoints,
+        sources: Option<&Endpoints>,
     ) -> Result<CeremonyBlock> {
-        if let Some(block) = self.files.read_block(height)? {
+        if let Ok(Some(block)) = self.files.read_block(height) {
             return Ok(block);
         }
-        let fetch = async |index| {
+        let fetch = async |sources: &Endpoints, index| {
             let block: CeremonyBlock =
                 borsh::from_slice(&sources.fetch_ceremony_block(index, height).await?)?;
             ensure!(block.matches_hash(block_hash), "its block is not the final one");
@@ -143,7 +222,8 @@ impl CeremonyKeeper {
         };
         let block = match self.reader.read_final(height) {
             Ok(Some(stored)) => CeremonyBlock::from(&*stored.block),
-            _ => fetch_from_any(sources, fetch)
+            _ => self
+                .fetch_lost_file(sources, fetch)
                 .await
                 .with_context(|| format!("cannot fetch the ceremony's block {height}"))?,
         };

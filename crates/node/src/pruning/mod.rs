@@ -11,9 +11,13 @@ use std::{
 
 use anyhow::{Context, Result};
 use tiercert_api::{ApplicationHost, PruningLimit};
-use tiercert_client::Endpoints;
-use tiercert_types::{FinalBlock, Height};
-use tokio::{runtime::Builder, time::timeout};
+use tiercert_client::{Endpoints, Options};
+use tiercert_types::Height;
+use tokio::{
+    runtime::Builder,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use self::{
     archives::find_archived_height, ceremonies::CeremonyKeeper, index_horizon::limit_to_index_horizon,
@@ -26,52 +30,80 @@ const STEP_INTERVAL: Duration = Duration::from_secs(2);
 const APPLICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A limit is logged once it has lasted for this many steps, so an archive's restart causes no warning.
 const WARNING_STEP_COUNT: u32 = 15;
+const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// A node keeps this fraction more than `retain_blocks`, so that `sync-state` finds the oldest block that it has chosen.
 const SLACK_DIVISOR: u64 = 8;
 
 struct Pruner {
     resources: Resources,
-    archives: Endpoints,
+    archives: Option<Endpoints>,
+    /// The upstreams and the archives, from which lost files are fetched.
+    sources: Option<Endpoints>,
     /// It must not keep the application's process alive.
     application: Option<Weak<ApplicationHost>>,
     ceremonies: CeremonyKeeper,
 }
 
 /// The thread ends with the process. A stop at any point only delays the pruning.
+///
+/// Without `archives`, it only checks the copies that a pruned log needs. Store votes wait for its first check.
 pub fn start_pruning(
     resources: Resources,
-    archives: Endpoints,
+    archives: Option<Endpoints>,
     application: Option<&Arc<ApplicationHost>>,
 ) -> Result<()> {
+    let Resources { genesis, reader, ledger, files } = resources.clone();
+    let is_pruned = reader.get_earliest_height() > Height(1);
+    if archives.is_none() && !is_pruned {
+        return Ok(());
+    }
+    ledger.set_ceremony_damage(is_pruned);
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
-    let ceremonies =
-        CeremonyKeeper::new(resources.reader.clone(), resources.genesis.clone(), resources.files.clone());
-    let mut pruner = Pruner { resources, archives, application: application.map(Arc::downgrade), ceremonies };
+    let urls = files.config.list_history_urls();
+    let sources = (!urls.is_empty()).then(|| Endpoints::new(&urls, Options::default())).transpose()?;
+    let ceremonies = CeremonyKeeper::new(reader, genesis, files, Some(ledger.clone()));
+    let application = application.map(Arc::downgrade);
+    let mut pruner = Pruner { resources, archives, sources, application, ceremonies };
     spawn_thread("pruning", move || {
         let (mut ticker, mut failure_count) = (Ticker::new(STEP_INTERVAL), 0);
         loop {
-            ticker.wait_for_tick();
             let limit = runtime.block_on(pruner.run_step()).err();
-            pruner.resources.ledger.set_pruning_limit(limit.as_ref().map(|limit| limit.kind));
+            ledger.set_pruning_limit(limit.as_ref().map(|limit| limit.kind));
             let cause = limit.and_then(|limit| limit.cause);
             failure_count = if cause.is_some() { failure_count + 1 } else { 0 };
-            if let Some(cause) = cause.filter(|_| failure_count == WARNING_STEP_COUNT) {
-                tracing::warn!("pruning has stopped: {cause:#}");
+            match cause {
+                Some(cause) if failure_count % WARNING_STEP_COUNT == 1 && ledger.has_damaged_files() => tracing::warn!(
+                    "this node casts no store vote until its copy of a ceremony is repaired: {cause:#}. If it lists no \
+                     node that has the copy, stop it and run `tiercert sync-state`"
+                ),
+                Some(cause) if failure_count == WARNING_STEP_COUNT => tracing::warn!("pruning has stopped: {cause:#}"),
+                _ => {}
             }
+            ticker.wait_for_tick();
         }
     })
     .map(drop)
 }
 
 /// A node cannot tell a halted chain from peers that lack its next block, so the warning names both.
-pub fn warn_if_past_retention(Resources { genesis, ledger, .. }: &Resources, tip: Option<&FinalBlock>) {
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let slot_count = genesis.get_slot_at(now_ms).saturating_sub(tip.map_or(0, |tip| tip.block.header.slot));
-    if let Some(retain_blocks) = ledger.get_epoch_info().retain_blocks.filter(|&count| slot_count > count) {
-        tracing::warn!(
-            "the last stored block is {slot_count} slots old, and nodes keep {retain_blocks} blocks. If the chain runs and \
-             this node does not catch up, stop it and run `tiercert sync-state`"
-        );
+pub async fn warn_while_past_retention(Resources { genesis, reader, ledger, .. }: Resources) {
+    let mut previous_height = reader.get_tip_height();
+    loop {
+        let (height, tip_reader) = (reader.get_tip_height(), reader.clone());
+        if std::mem::replace(&mut previous_height, height) == height
+            && let Some(retain_blocks) = ledger.get_epoch_info().retain_blocks
+            && let Ok(Ok(tip)) = spawn_blocking(move || tip_reader.read_finality(height)).await
+            && let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+            && let slot_count =
+                genesis.get_slot_at(now_ms).saturating_sub(tip.map_or(0, |tip| tip.header.slot))
+            && slot_count > retain_blocks
+        {
+            tracing::warn!(
+                "the last stored block is {slot_count} slots old, and nodes keep {retain_blocks} blocks. If the chain runs \
+                 and this node does not catch up, stop it and run `tiercert sync-state`"
+            );
+        }
+        sleep(RETENTION_WARNING_INTERVAL).await;
     }
 }
 
@@ -86,12 +118,17 @@ impl Pruner {
     async fn run_step(&mut self) -> Result<(), Limit> {
         let describe_failure = |kind| move |cause| Limit { kind, cause: Some(cause) };
         // It also replaces lost files, so it runs even if nothing can be pruned.
-        let ceremony_height = self.ceremonies.find_first_needed_height(&self.archives).await;
+        let ceremony_height = self.ceremonies.find_first_needed_height(self.sources.as_ref()).await;
+        let ceremony_height = ceremony_height.map_err(describe_failure(PruningLimit::Ceremony));
+        let Some(archives) = self.archives.as_ref().filter(|_| !self.resources.ledger.has_damaged_files())
+        else {
+            return ceremony_height.map(drop);
+        };
         let Some(retained_height) = self.find_retained_height().await else { return Ok(()) };
-        let archived_height = find_archived_height(&self.archives, &self.resources.genesis.chain_id).await;
+        let archived_height = find_archived_height(archives, &self.resources.genesis.chain_id).await;
         let bounds = [
             (archived_height.map_err(describe_failure(PruningLimit::Archives))? + 1, PruningLimit::Archives),
-            (ceremony_height.map_err(describe_failure(PruningLimit::Ceremony))?, PruningLimit::Ceremony),
+            (ceremony_height?, PruningLimit::Ceremony),
             (
                 self.find_application_height().await.map_err(describe_failure(PruningLimit::Application))?,
                 PruningLimit::Application,

@@ -20,14 +20,11 @@ use crate::{
     ceremony::CeremonyFiles,
     pruning::{
         archives::{connect_archives, find_archived_height},
-        ceremonies::{CeremonyKeeper, fetch_checkpoint, fetch_from_any},
+        ceremonies::{CeremonyKeeper, MAX_CHECKPOINT_LEAD, fetch_checkpoint, fetch_from_any},
         index_horizon::limit_to_index_horizon,
     },
     store::{Store, open_store},
 };
-
-/// An endpoint's checkpoint may be this far above the saved tip, which was read before it.
-const MAX_CHECKPOINT_LEAD: u64 = 1024;
 
 /// What the data directory and the application hold afterwards.
 #[derive(Debug, serde::Serialize)]
@@ -97,8 +94,15 @@ async fn run_sync(
     if config.application.is_some() {
         // Only its parent shows that a block is the first with its `app_height`.
         let parent_height = execution.as_ref().map_or(0, |execution| execution.height - 1);
-        first_height = first_height.min(Height(parent_height.max(1)));
+        let (needed_height, earliest_height) = (Height(parent_height.max(1)), reader.get_earliest_height());
+        ensure!(
+            needed_height >= earliest_height,
+            "the application needs the blocks from height {needed_height} on, but those below height {earliest_height} are \
+             pruned here. Delete its state, and name an endpoint with a newer snapshot"
+        );
+        first_height = first_height.min(needed_height);
     }
+    let mut checkpoint = None;
     if first_height > epoch_first_height.max(reader.get_tip_height() + 1) {
         let (endpoints, chain) = (client.get_endpoints(), (&genesis.chain_id, &*info));
         let fetch = async |index| {
@@ -107,9 +111,7 @@ async fn run_sync(
         };
         // Without one, the node evaluates the whole epoch.
         first_height = match fetch_from_any(endpoints, fetch).await {
-            Ok(checkpoint) => {
-                files.write_checkpoint(&checkpoint).map(|()| first_height.min(checkpoint.next_height))?
-            }
+            Ok(fetched) => first_height.min(checkpoint.insert(fetched).next_height),
             Err(error) => {
                 tracing::warn!(
                     "no endpoint has a checkpoint, so all blocks of epoch {} are copied: {error:#}",
@@ -121,10 +123,11 @@ async fn run_sync(
     }
     first_height = find_index_start(&genesis, client, first_height, tip).await?;
     check_archived(config, &genesis, &reader, first_height).await?;
+    checkpoint.map_or(Ok(()), |checkpoint| files.write_checkpoint(&checkpoint))?;
     copier.copy_blocks(first_height).await?;
     if reader.get_earliest_height() > Height(1) {
-        CeremonyKeeper::new(reader.clone(), genesis, files)
-            .copy_dealing_ceremony(client.get_endpoints())
+        CeremonyKeeper::new(reader.clone(), genesis, files, None)
+            .find_first_needed_height(Some(client.get_endpoints()))
             .await?;
     }
     Ok(SyncSummary {
@@ -170,7 +173,7 @@ async fn check_archived(
         return Ok(());
     }
     let context = format!("the blocks up to height {stored_height} would be pruned");
-    let archives = connect_archives(config, reader)?
+    let archives = connect_archives(config)?
         .with_context(|| format!("{context}, but the configuration lists no `archives`"))?;
     let archived_height =
         find_archived_height(&archives, &genesis.chain_id).await.context(context.clone())?;

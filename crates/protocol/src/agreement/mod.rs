@@ -124,7 +124,7 @@ impl Agreement {
             let latest_height = chain.get_tree().get_latest_block().header.get_height();
             self.has_recovered_blocks = log.get_synced_height()
                 >= *self.recovery_height.get_or_insert(latest_height)
-                && chain.damage.get_heights().is_empty();
+                && chain.damage.is_empty();
         }
         if self.has_recovered_blocks {
             VoteLogState::Confirmed
@@ -243,7 +243,7 @@ impl Agreement {
         while self.sync_ids.pop_front_if(|sync_id| log.is_synced(*sync_id)).is_some() {
             self.dispatch(Event::Synced, chain, log);
         }
-        if !chain.damage.get_heights().is_empty() {
+        if !chain.damage.is_empty() {
             self.withhold_store_votes();
         }
         let (view, now_us, is_voting) = (chain.get_view(), context.now.monotonic_us, self.is_voting(chain));
@@ -412,7 +412,7 @@ impl Agreement {
     /// A validator that is catching up votes only near the top, since a saved certificate covers all lower heights.
     fn cast_store_votes(&mut self, chain: &mut Chain, log: &mut Log) {
         let lowest_useful = chain.get_highest_full().saturating_sub(2).max(chain.get_highest_saved());
-        if chain.damage.get_heights().is_empty() && self.voter.can_store() {
+        if chain.damage.is_empty() && self.voter.can_store() {
             for height in
                 (self.store_vote_height + 1).max(lowest_useful).iter_through(chain.get_full_height())
             {

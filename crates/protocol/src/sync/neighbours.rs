@@ -42,8 +42,7 @@ pub struct Neighbours {
 
 /// The latest heights that can be read from the disk without a gap.
 fn build_announcement<C: Clone, F, B>(chain: &Chain, log: &Log) -> Message<C, F, B> {
-    let first = chain.damage.get_heights().last().map_or(Height(1), |&height| height + 1);
-    Message::StoredHeights { first, last: log.get_synced_height() }
+    Message::StoredHeights { first: chain.damage.get_first_readable_height(), last: log.get_synced_height() }
 }
 
 /// Iterates over the validators of this host that have signed a saved certificate for the missing `height`.

@@ -118,8 +118,7 @@ impl Validator {
                 );
             }
             Message::FinalRequest { from_height, block_count } => {
-                let is_damaged = chain.damage.get_heights().contains(&from_height);
-                if from_height.0 > 0 && from_height <= chain.get_full_height() && !is_damaged {
+                if from_height <= chain.get_full_height() && chain.damage.is_readable(from_height) {
                     outbox.send([sender], Message::FinalAcknowledgement { from_height });
                     outbox.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
                 }

@@ -1,6 +1,6 @@
 //! The required points of the restart rule and of storage.
 
-use tiercert_protocol::Message;
+use tiercert_protocol::{Message, Retention};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, SECOND, Simulation, Traffic};
 use tiercert_types::{Height, Level, Statement, View, VoteLogState};
 
@@ -216,18 +216,41 @@ fn store_vote_is_withheld_if_damage_is_found_during_its_sync() -> TestResult {
     check_store_votes_pause(simulation, height)
 }
 
-/// Damages a block of process 0, which must then cast no store vote above `height` until the repair.
-fn check_store_votes_pause(mut simulation: Simulation, height: Height) -> TestResult {
+/// No peer supplies the damaged block, as if all had pruned it.
+#[test]
+fn store_votes_wait_for_damaged_files_but_not_for_a_damaged_block_that_is_pruned() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
     drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Blocks]);
     simulation.damage_block(0, Height(2));
-    let store_votes = record_messages(&mut simulation, move |sender, message| {
+    let steps = [(2, false, false), (3, false, true), (3, true, false), (3, false, true)];
+    for (earliest_height, has_damaged_files, is_voting) in steps {
+        simulation
+            .set_retention(0, Retention { earliest_height: Height(earliest_height), has_damaged_files });
+        let height = simulation.get_height(0, Level::Full);
+        let store_votes = record_messages(&mut simulation, select_store_vote_above(height));
+        simulation.run_for(3 * SECOND)?;
+        assert_eq!(!store_votes.borrow().is_empty(), is_voting, "{earliest_height} {has_damaged_files}");
+    }
+    Ok(())
+}
+
+/// Selects the messages with a store vote of process 0.
+fn select_store_vote_above(height: Height) -> impl Fn(usize, &Message) -> Option<()> {
+    move |sender, message| {
         let statement = match message {
             Message::Vote { statement, .. } if sender == 0 => statement,
             Message::Votes(votes) if votes.aggregate.signers.contains(to_index(0)) => &votes.statement,
             _ => return None,
         };
         matches!(statement, Statement::Store { height: voted } if *voted > height).then_some(())
-    });
+    }
+}
+
+/// Damages a block of process 0, which must then cast no store vote above `height` until the repair.
+fn check_store_votes_pause(mut simulation: Simulation, height: Height) -> TestResult {
+    drop_traffic(&mut simulation, &ALL, &[0], &[Traffic::Blocks]);
+    simulation.damage_block(0, Height(2));
+    let store_votes = record_messages(&mut simulation, select_store_vote_above(height));
     simulation.run_for(5 * SECOND)?;
     assert_eq!((simulation.get_stored_height(0), store_votes.borrow().len()), (Height(1), 0));
     simulation.network.drop_rules.clear();

@@ -10,6 +10,7 @@ mod foreign_files;
 mod impossible_values;
 mod operation;
 mod owners;
+mod power_cuts;
 mod pruning;
 mod read_errors;
 mod releases;

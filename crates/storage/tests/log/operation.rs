@@ -174,4 +174,11 @@ fn format_version_1_opens() {
     let names = [get_sealed_name(1), ACTIVE.to_owned(), INDEX.to_owned()];
     expected.restore_snapshot(&names.map(|name| (name.clone(), fs::read(fixture.join(name)).unwrap())));
     expected.assert_intact();
+
+    let (writer, reader, _) = expected.open();
+    crate::pruning::run_pruning_node(writer, &reader, 20).unwrap();
+    assert!(
+        !expected.get_path(&get_sealed_name(1)).exists() && !expected.get_path(&get_sealed_name(2)).exists()
+    );
+    assert!(crate::pruning::assert_no_damage(&expected).get_earliest_height().0 > 10);
 }

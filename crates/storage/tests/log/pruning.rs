@@ -8,6 +8,7 @@ use tiercert_types::{Epoch, Height, Record, View, Vote, VoteKind};
 use crate::{
     epochs::build_epoch_start,
     fixtures::{CHAIN_ID, VALIDATOR_INDEX},
+    power_cuts::Disk,
     syncs::{interrupt_at_sync, list_synced_paths},
     test_log::*,
 };
@@ -27,7 +28,7 @@ fn append_height(writer: &mut Writer, height: u64) -> Result<()> {
 }
 
 /// Runs a node that keeps [`RETAINED_COUNT`] blocks below its tip, up to `last_height`.
-fn run_pruning_node(mut writer: Writer, reader: &Reader, last_height: u64) -> Result<()> {
+pub fn run_pruning_node(mut writer: Writer, reader: &Reader, last_height: u64) -> Result<()> {
     let mut scrubber = Scrubber::start(reader.clone())?;
     for height in reader.get_tip_height().0 + 1..=last_height {
         append_height(&mut writer, height)?;
@@ -46,7 +47,7 @@ fn create_pruned_log(last_height: u64) -> TestLog {
 
 /// Starts the log, and asserts that each height is pruned or intact, and that the scrub agrees.
 #[track_caller]
-fn assert_no_damage(log: &TestLog) -> Reader {
+pub fn assert_no_damage(log: &TestLog) -> Reader {
     let (_writer, reader, _) = log.open();
     Scrubber::start(reader.clone()).unwrap().run_step().unwrap();
     let expected = reader.get_earliest_height();
@@ -97,6 +98,37 @@ fn crash_at_any_sync_loses_no_retained_block_and_shows_no_damage() {
             assert!(count_segments(&log) <= 8, "sync {sync_count}");
         }
     }
+}
+
+/// The heights include the first that frees a page of the index. A SIGKILL leaves the state in which all is persisted.
+#[test]
+fn power_cut_at_any_step_of_a_deletion_loses_no_retained_block_and_shows_no_damage() {
+    let (log, heights) = (create_pruned_log(258), 259..=272);
+    let (mut writer, reader, _) = log.open();
+    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    let (disk, mut state_count) = (Disk::observe(log.directory.path()), 0);
+    let oldest_name = log.take_snapshot().remove(0).0;
+    let is_first_page_free = || log.read_file(INDEX)[..4096] == [0; 4096];
+    assert!(!is_first_page_free());
+    for height in heights {
+        append_height(&mut writer, height).unwrap();
+        let mut states =
+            Vec::from_iter(disk.take_crash_states().into_iter().map(|files| (height - 1, files)));
+        reader.prune_below(Height(height - RETAINED_COUNT)).unwrap();
+        scrubber.run_step().unwrap();
+        states.extend(disk.take_crash_states().into_iter().map(|files| (height, files)));
+        for (synced_height, files) in states {
+            let crashed = TestLog::create(SMALL_SEGMENT_FRAMES);
+            crashed.restore_snapshot(&files);
+            assert!(!crashed.open().2.is_lost, "height {height}");
+            let reader = assert_no_damage(&crashed);
+            assert!(reader.get_tip_height().0 >= synced_height, "height {height}");
+            assert!(reader.get_earliest_height().0 <= synced_height - RETAINED_COUNT, "height {height}");
+            state_count += 1;
+        }
+    }
+    assert!(is_first_page_free() && !log.get_path(&oldest_name).exists());
+    assert!(state_count > 200, "{state_count} states");
 }
 
 #[test]
@@ -164,16 +196,13 @@ fn backlog_is_deleted_by_the_scrub_one_segment_at_a_time_and_only_on_request() {
 }
 
 #[test]
-fn pruning_waits_for_a_pin_and_keeps_foreign_files() {
+fn pruning_keeps_foreign_files_and_the_tip() {
     let log = create_pruned_log(20);
     log.write_file(&get_sealed_name(1), b"validator started\n");
     let (writer, reader, _) = log.open();
-    assert!(matches!(reader.pin_history(Height(2)), Err(Error::Pruned { .. })));
-    let pin = reader.pin_history(Height(18)).unwrap();
     run_pruning_node(writer, &reader, 50).unwrap();
-    assert_eq!(assert_no_damage(&log).get_earliest_height(), Height(18));
+    assert_no_damage(&log);
     assert!(log.get_path(&get_sealed_name(1)).exists());
-    drop(pin);
     assert_eq!(reader.prune_below(Height::MAX).unwrap(), Height(50));
 }
 

@@ -13,6 +13,14 @@ thread_local! {
     static SYNCED_PATHS: RefCell<Option<Vec<PathBuf>>> = const { RefCell::new(None) };
     /// The number of syncs that succeed before one fails.
     static SYNCS_BEFORE_ERROR: Cell<Option<usize>> = const { Cell::new(None) };
+    static SYNC_OBSERVER: RefCell<Option<SyncObserver>> = const { RefCell::new(None) };
+}
+
+/// Takes the path of each sync of this thread, before that sync.
+pub type SyncObserver = Box<dyn Fn(PathBuf)>;
+
+pub fn set_sync_observer(observer: Option<SyncObserver>) {
+    SYNC_OBSERVER.set(observer);
 }
 
 /// Ends `operation` by failing the sync that follows `sync_count` others. Returns whether it came to that sync.
@@ -34,11 +42,9 @@ pub fn list_synced_paths(operation: impl FnOnce()) -> Vec<PathBuf> {
 }
 
 fn sync_descriptor(system_call: c_long, descriptor: c_int) -> c_int {
-    SYNCED_PATHS.with_borrow_mut(|paths| {
-        if let Some(paths) = paths {
-            paths.extend(fs::read_link(format!("/proc/self/fd/{descriptor}")));
-        }
-    });
+    let read_path = || fs::read_link(format!("/proc/self/fd/{descriptor}"));
+    SYNCED_PATHS.with_borrow_mut(|paths| paths.iter_mut().for_each(|paths| paths.extend(read_path())));
+    SYNC_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observer| observer(read_path().unwrap())));
     let remaining_count = SYNCS_BEFORE_ERROR.get();
     SYNCS_BEFORE_ERROR.set(remaining_count.and_then(|count| count.checked_sub(1)));
     let descriptor = if remaining_count == Some(0) { -1 } else { descriptor };

@@ -12,6 +12,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tiercert_dkg::Checkpoint;
 use tiercert_types::{ApplicationState, Role, State};
 
 use super::chain::Chain;
@@ -31,8 +32,12 @@ fn get_lagging_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - CLOCK_LAG_MS
 }
 
-/// Returns the URL of an endpoint that lists the snapshots of `source_url`, and flips the last bit of each chunk.
-fn serve_false_snapshots(source_url: String) -> String {
+/// Returns the URL of a proxy of `source_url`, which applies `falsify` to the answers for the paths with `prefix`.
+fn serve_false_answers(
+    source_url: String,
+    prefix: &'static str,
+    falsify: impl Fn(&mut Vec<u8>) + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -41,10 +46,11 @@ fn serve_false_snapshots(source_url: String) -> String {
                 BufReader::new(&connection).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
             );
             let path = lines.first().and_then(|line| line.split(' ').nth(1));
-            let Some(path) = path.filter(|path| path.starts_with("/v1/snapshots")) else { continue };
-            let mut body = fetch_bytes(&format!("{source_url}{path}")).unwrap_or_default();
-            if let Some(byte) = body.last_mut().filter(|_| path != "/v1/snapshots") {
-                *byte ^= 1;
+            let Some(mut body) = path.and_then(|path| fetch_bytes(&format!("{source_url}{path}"))) else {
+                continue;
+            };
+            if path.is_some_and(|path| path.starts_with(prefix)) {
+                falsify(&mut body);
             }
             let head =
                 format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\nconnection: close\r\n\r\n", body.len());
@@ -141,10 +147,37 @@ impl Chain {
         wait_for_status(&self.get_url(node), |status| status.earliest_height >= height).earliest_height
     }
 
-    fn wait_for_archive_limit(&self, node: usize) {
-        let series = "tiercert_pruning_limited{cause=\"archives\"}";
+    #[track_caller]
+    fn wait_for_metric(&self, node: usize, series: &str, expected: f64) {
         wait_for_status(&self.get_url(node), |_| true);
-        wait_for(series, || (fetch_metric(&self.get_url(node), series)? == 1.0).then_some(()));
+        wait_for(series, || (fetch_metric(&self.get_url(node), series)? == expected).then_some(()));
+    }
+
+    fn wait_for_archive_limit(&self, node: usize) {
+        self.wait_for_metric(node, "tiercert_pruning_limited{cause=\"archives\"}", 1.0);
+    }
+
+    /// The archive must be stopped. Each of the validators 0 to 2 loses another part of the ceremony of epoch 0, whose
+    /// last block is at `last_height`.
+    fn assert_store_votes_wait_for_the_ceremony(&mut self, last_height: u64) {
+        self.kill_nodes(&[0, 1, 2]);
+        let block_path = self.get_path(0, &format!("data/ceremony-blocks/{last_height}"));
+        let (block, mut damaged_block) = (fs::read(&block_path).unwrap(), fs::read(&block_path).unwrap());
+        damaged_block[100] ^= 1;
+        fs::write(&block_path, damaged_block).unwrap();
+        fs::remove_file(self.get_path(1, "data/ceremony-0.checkpoint")).unwrap();
+        fs::remove_dir_all(self.get_path(2, "data/ceremony-blocks")).unwrap();
+        let url = self.get_url(3);
+        let height = wait_for_status(&url, |_| true).preliminary_height + 2;
+        self.spawn_nodes(&[0, 1, 2]);
+        let status = wait_for_status(&url, |status| status.full_height > height + 10);
+        assert!(status.saved_height <= height, "{status:?}");
+        (0..3).for_each(|node| self.wait_for_metric(node, "tiercert_damaged_files", 1.0));
+
+        self.spawn_nodes(&[ARCHIVE]);
+        (0..3).for_each(|node| self.wait_for_metric(node, "tiercert_damaged_files", 0.0));
+        wait_for_status(&url, |status| status.saved_height > height + 10);
+        assert_eq!(fs::read(block_path).unwrap(), block);
     }
 
     fn sync_state(&self, node: usize, source: usize) -> Value {
@@ -168,10 +201,11 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
     let first_height = epoch["finality"]["header"]["height"].as_u64().unwrap() + 1;
     wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > first_height + 5);
 
-    // Validator 3 lists a node that is no archive.
-    [(0, ARCHIVE), (1, ARCHIVE), (2, ARCHIVE), (3, 2)]
-        .iter()
-        .for_each(|&(node, other)| chain.list_archive(node, other));
+    // Validator 3 lists a node that is no archive, and the archive under two URLs.
+    (0..3).for_each(|node| chain.list_archive(node, ARCHIVE));
+    let alias = serve_false_answers(chain.get_url(ARCHIVE), "", |_| {});
+    let urls = [chain.get_url(2), chain.get_url(ARCHIVE), alias];
+    chain.edit_file(3, "config.toml", |text| format!("archives = {urls:?}\n{text}"));
     chain.kill_nodes(&[ARCHIVE]);
     chain.correct_clocks(&VALIDATORS);
     chain.wait_for_archive_limit(0);
@@ -202,38 +236,66 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
         chain.format_connection(1)
     );
     chain.workspace.spawn(&outcome).assert_exit(1, "pruned");
-    assert!(
-        chain.workspace.run(&format!("{outcome} --endpoint {}", chain.get_url(ARCHIVE))).contains("included")
-    );
+    // The payment is from epoch 0, and its proof has a saved certificate of epoch 3.
+    let proof =
+        chain.workspace.run(&format!("{outcome} --level saved --json --endpoint {}", chain.get_url(ARCHIVE)));
+    fs::write(chain.workspace.get_path("proof.json"), proof).unwrap();
+    chain.workspace.run("verify proof.json --genesis genesis.json --level saved");
+    assert_eq!(fetch_json(&format!("{}/v1/epochs/1", chain.get_url(0))), epoch);
 
-    // Only validator 1, which prunes, supplies the ceremony.
-    chain.kill_nodes(&[2, ARCHIVE]);
+    // Only validator 1, which prunes, supplies the ceremony, and the chain is halted.
+    chain.kill_nodes(&[0, 2, ARCHIVE]);
     fs::remove_dir_all(chain.get_path(2, "data")).unwrap();
+    let false_source = serve_false_answers(chain.get_url(1), "/v1/replication/checkpoints/0", move |bytes| {
+        let mut checkpoint: Checkpoint = borsh::from_slice(bytes).unwrap();
+        checkpoint.next_height.0 = first_height - 1;
+        *bytes = borsh::to_vec(&checkpoint).unwrap();
+    });
+    let command = format!("sync-state --config node-2/config.toml --endpoint {false_source}");
+    chain.workspace.spawn(&command).assert_exit(1, "does not lead to the next epoch");
     let summary = chain.sync_state(2, 1);
     assert!(summary["epoch"] == 3 && summary["earliest_height"].as_u64() > Some(first_height), "{summary}");
-    chain.spawn_nodes(&[2]);
+    chain.spawn_nodes(&[0, 2]);
     chain.wait_for_members();
     chain.assert_share_is_used(2);
     assert_eq!(fetch_metric(&chain.get_url(2), "tiercert_damaged_heights"), Some(0.0));
 
+    chain.assert_store_votes_wait_for_the_ceremony(first_height - 1);
+
+    // Validator 3 has not pruned, and only the archive has the blocks of its lost segment.
+    assert_eq!(chain.wait_for_earliest_height(3, 0), 1);
+    chain.kill_nodes(&[3]);
+    fs::remove_file(chain.get_path(3, "data/0000000001.log")).unwrap();
+    chain.spawn_nodes(&[3]);
+    wait_for_status(&chain.get_url(3), |_| true);
+    wait_for("the repair", || fetch_bytes(&format!("{}/v1/{proof_path}", chain.get_url(3))));
+    chain.wait_for_metric(3, "tiercert_damaged_heights", 0.0);
+
+    // An archive that loses its disk copies every block again, and a pruned node cannot become one.
+    chain.kill_nodes(&[0, ARCHIVE]);
+    fs::remove_dir_all(chain.get_path(ARCHIVE, "data")).unwrap();
+    assert_eq!(chain.sync_state(ARCHIVE, 1)["earliest_height"], 1);
+    chain.edit_file(ARCHIVE, "config.toml", |text| text.replace("archive = true", ""));
     chain.list_archive(ARCHIVE, 0);
-    chain.workspace.spawn("node --config node-8/config.toml").assert_exit(1, "is marked as an archive");
+    chain.workspace.spawn("node --config node-8/config.toml").assert_exit(2, "which never prunes");
+    chain.edit_file(0, "config.toml", |text| format!("archive = true\n{text}"));
+    chain.workspace.spawn("node --config node-0/config.toml").assert_exit(2, "but is pruned below height");
 }
 
 #[test]
 fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
     let mut chain = Chain::new();
     let command = chain.start_ledger_in_past();
+    (0..2).for_each(|_| chain.change_members(&VALIDATORS, "--refresh-shares"));
     let absent_height = wait_for_status(&chain.get_url(3), |status| status.saved_height > 0).full_height;
     chain.kill_nodes(&[3]);
     // A node prunes nothing above its checkpoint of the ceremony, which it stores every 256 blocks.
     let height = absent_height + 60;
     for node in [0, 1, 2] {
-        let url = format!("{}/v1/replication/checkpoints/0", chain.get_url(node));
+        let url = format!("{}/v1/replication/checkpoints/2", chain.get_url(node));
         wait_for("a checkpoint", || {
             let bytes = fetch_bytes(&url)?;
-            (borsh::from_slice::<tiercert_dkg::Checkpoint>(&bytes).unwrap().next_height.0 > height)
-                .then_some(())
+            (borsh::from_slice::<Checkpoint>(&bytes).unwrap().next_height.0 > height).then_some(())
         });
         chain.list_archive(node, ARCHIVE);
     }
@@ -244,6 +306,9 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     fetch_json(&format!("{}/v1/executions/1", chain.get_url(ARCHIVE)));
 
     chain.edit_file(3, "config.toml", |text| text.replace(CLOCK_FAULT, ""));
+    chain.spawn_nodes(&[3]);
+    wait_for("the warning", || chain.read_log(3).contains("run `tiercert sync-state`").then_some(()));
+    chain.kill_nodes(&[3]);
     fs::remove_dir_all(chain.get_path(3, "application")).unwrap();
     let command_line = format!("sync-state --config node-3/config.toml --endpoint {}", chain.get_url(0));
     chain.workspace.spawn(&command_line).assert_exit(1, "lists no `archives`");
@@ -252,9 +317,12 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     chain.spawn_nodes(&[3]);
 
     chain.generate_keys(4, "");
-    chain.initialize_node(4, &format!("--application-genesis app.json --upstream {}", chain.get_url(1)));
+    // The validators keep pruning, so soon only the archive has the results that the joiner skips.
+    let upstreams = [1, ARCHIVE].map(|node| chain.get_url(node)).join(" ");
+    chain.initialize_node(4, &format!("--application-genesis app.json --upstream {upstreams}"));
     chain.set_application_command(4, &command);
-    let false_source = serve_false_snapshots(chain.get_url(0));
+    let false_source =
+        serve_false_answers(chain.get_url(0), "/v1/snapshots/", |chunk| *chunk.last_mut().unwrap() ^= 1);
     let mut sync =
         chain.workspace.spawn(&format!("sync-state --config node-4/config.toml --endpoint {false_source}"));
     sync.assert_exit(0, &format!("from {false_source} is unusable: the application"));
@@ -262,19 +330,34 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     let summary = chain.sync_state(4, 0);
     let [earliest_height, app_height] =
         ["earliest_height", "app_height"].map(|key| summary[key].as_u64().unwrap());
-    assert!(1 < earliest_height && app_height > 0 && app_height % 20 == 0, "{summary}");
+    // A block adds to `app_height` only if it is executed, so only the snapshot's block compares with a height.
+    let url = format!("{}/v1/executions/{app_height}", chain.get_url(ARCHIVE));
+    let execution: Value = serde_json::from_slice(&wait_for("the execution", || fetch_bytes(&url))).unwrap();
+    assert!((2..execution["height"].as_u64().unwrap()).contains(&earliest_height), "{summary} {execution}");
+    assert!(app_height > 0 && app_height % 20 == 0, "{summary}");
     chain.spawn_nodes(&[4]);
     chain.wait_until_ready(4, Role::Follower);
     // The joiner has never executed the block that created the account.
     chain.assert_genesis_balance(4);
-    let results_url = format!("{}/v1/blocks/{}/results", chain.get_url(4), earliest_height + 1);
+    let results_url = format!("{}/v1/blocks/{}/results", chain.get_url(4), execution["height"]);
     wait_for("results that precede the snapshot", || {
         (send_request(&results_url, None).0 == 200).then_some(())
     });
     chain.change_members(&[1, 2, 3, 4], "");
 
-    // Blocks and results then need both nodes that have skipped the history.
+    // Without any snapshot, the application would need the blocks that this node has skipped.
     chain.kill_nodes(&[1]);
+    fs::remove_dir_all(chain.get_path(1, "application")).unwrap();
+    let source = serve_false_answers(chain.get_url(2), "/v1/snapshots", |list| *list = b"[]".to_vec());
+    chain.edit_file(1, "config.toml", |text| text.replace(&chain.get_url(ARCHIVE), &source));
+    chain
+        .workspace
+        .spawn("sync-state --config node-1/config.toml")
+        .assert_exit(1, "needs the blocks from height 1 on");
+
+    // Blocks and results now need both nodes that have skipped the history, and one of them has restarted since.
+    chain.kill_nodes(&[4]);
+    chain.spawn_nodes(&[4]);
     chain.wait_for_new_results(2, [3, 4]);
 }
 
