@@ -371,6 +371,7 @@ fn forced_handover_resumes_a_pruned_chain_and_its_application() {
     wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > first_height + 60);
     VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
     chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    chain.wait_for_members();
     VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, first_height));
 
     chain.kill_nodes(&lost_nodes);
