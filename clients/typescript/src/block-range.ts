@@ -11,17 +11,59 @@ import {
   type Reader,
   type UnverifiedBlock,
 } from "./reader.js";
-import type { Finality, Level } from "./types.js";
+import type { FinalHeader, Finality, Level, Transaction } from "./types.js";
 
 const MAX_RANGE_LENGTH = 1000;
 /** The JSON of a block without its transactions takes about half of this. */
 const MAX_HEADER_BYTES = 1024;
+/** `ReadAhead` reads ahead of a block that is this many slots and milliseconds old. */
+const MIN_LAG_SLOT_COUNT = 4;
+const MIN_LAG_MS = 1000;
+/** After a failed range, as from an older node, this many blocks are read singly. */
+const SINGLE_BLOCK_COUNT = 100;
 
 export interface BlockRange {
   /** Consecutive, and never empty. */
   blocks: Block[];
   /** That of the last block. */
   finality: Finality;
+}
+
+/** Supplies the transactions of consecutive old blocks, from ranges of growing length. */
+export class ReadAhead {
+  #blocks: Block[] = [];
+  #rangeLength = 1;
+  #firstRangeHeight = 0;
+
+  constructor(
+    readonly reader: Reader,
+    readonly level: Level,
+  ) {}
+
+  /** Returns `undefined` if the caller must request the block by itself. */
+  async findTransactions({ header, block_hash }: FinalHeader): Promise<Transaction[] | undefined> {
+    while ((this.#blocks[0]?.header.height ?? Infinity) < header.height) this.#blocks.shift();
+    if (header.transaction_count === 0) return [];
+    const minLagMs = MIN_LAG_MS + MIN_LAG_SLOT_COUNT * this.reader.genesis.block_interval_ms;
+    const isOld = Date.now() - this.reader.getSlotTimeMs(header) >= minLagMs;
+    if (this.#blocks.length === 0 && isOld && header.height >= this.#firstRangeHeight) {
+      await this.#readRange(header.height);
+    }
+    const block = this.#blocks[0];
+    return block && computeBlockHash(block.header) === block_hash ? block.transactions : undefined;
+  }
+
+  async #readRange(height: number): Promise<void> {
+    const length = this.#rangeLength;
+    this.#rangeLength = Math.min(2 * length, MAX_RANGE_LENGTH);
+    if (length === 1) return;
+    try {
+      this.#blocks = (await readBlockRange(this.reader, height, length, this.level)).value.blocks;
+    } catch {
+      this.#rangeLength = 1;
+      this.#firstRangeHeight = height + SINGLE_BLOCK_COUNT;
+    }
+  }
 }
 
 export async function readBlockRange(

@@ -1,8 +1,9 @@
 // A client that trusts the genesis and no endpoint. A faulty endpoint costs time, never a wrong answer.
 
 import { ApplicationReader } from "./application.js";
+import { rejectOnAbort } from "./attempt.js";
 import { type BatchResult, submitBatch } from "./batch.js";
-import { type BlockRange, readBlockRange } from "./block-range.js";
+import { type BlockRange, ReadAhead, readBlockRange } from "./block-range.js";
 import {
   computeBlockHash,
   computeTransactionId,
@@ -223,6 +224,19 @@ export class Client {
         value: { header: normalizeHeader(value.header), block_hash: computeBlockHash(value.header) },
         endpoint,
       };
+    }
+  }
+
+  /** Like `followHeaders`, with each block's transactions. While it is behind the chain, it reads those in ranges. */
+  async *followBlocks(
+    options: FollowOptions = {},
+  ): AsyncGenerator<Served<FinalHeader & { transactions: Transaction[] }>, void> {
+    const readAhead = new ReadAhead(this.#reader, options.level ?? "full");
+    for await (const { value, endpoint } of this.followHeaders(options)) {
+      const read = async () =>
+        (await readAhead.findTransactions(value)) ?? (await this.getTransactions(value, Infinity)).value;
+      const transactions = await (options.signal ? rejectOnAbort(read(), options.signal) : read());
+      yield { value: { ...value, transactions }, endpoint };
     }
   }
 }

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
+import { ReadAhead } from "../src/block-range.js";
 import { computeTransactionId } from "../src/index.js";
+import { Reader } from "../src/reader.js";
 import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
 import { serveJson, serveRefusal, startEndpoints } from "./support/endpoints.js";
 
@@ -57,4 +59,27 @@ test("an old outcome comes from an archive's lookup, without any block", async (
     validators.map(({ paths }) => paths.length),
     [1, 1],
   );
+});
+
+test("old blocks are read in growing ranges, or singly once a range has failed", async (context) => {
+  context.mock.method(Date, "now", () => GENESIS_TIME_MS + 60_000);
+  const serveRange: RequestListener = (request, response) => {
+    const query = new URL(request.url ?? "", "http://127.0.0.1").searchParams;
+    const start = Number(query.get("from_height")) - 1;
+    serveJson(chain.blocks.slice(start, start + Number(query.get("limit"))))(request, response);
+  };
+  for (const [listener, expectedCount] of [
+    [serveRange, 2],
+    [serveRefusal(404, "not_found"), 1],
+  ] as const) {
+    const validator = serveRoute("/v1/blocks", listener);
+    const { endpoints } = await startEndpoints(context, [validator.handler], {}, chain.genesis);
+    const readAhead = new ReadAhead(new Reader(chain.genesis, endpoints, {}), "full");
+    for (const { header, transactions } of chain.blocks) {
+      const isInRange = listener === serveRange && header.height > 1;
+      const actual = await readAhead.findTransactions(chain.getFinality(header.height));
+      assert.deepEqual(actual, isInRange ? transactions : undefined);
+    }
+    assert.equal(validator.paths.filter((path) => path === "/v1/blocks").length, expectedCount);
+  }
 });

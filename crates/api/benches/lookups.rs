@@ -1,5 +1,6 @@
 //! Measures ranges of blocks and old proofs with the verifying client, on 250 s of a chain of 1,000 transactions a second.
-//! The blocks are in the page cache. Run it with `cargo bench -p tiercert-api --bench lookups`.
+//! The ranges are in the page cache, and the proofs are not. The blocks are in `TMPDIR`. Run it with
+//! `cargo bench -p tiercert-api --bench lookups`.
 
 #![forbid(unsafe_code)]
 #![expect(dead_code, reason = "the benchmark uses a part of the tests' support modules")]
@@ -9,7 +10,13 @@ mod client;
 #[path = "../tests/server/validator.rs"]
 mod validator;
 
-use std::time::{Duration, Instant};
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use rustix::fs::{Advice, fadvise};
 
 use tiercert_client::{Client, Options};
 use tiercert_types::{Level, MAX_BLOCK_EXPIRY_MS, Transaction};
@@ -37,6 +44,14 @@ fn save_chain(validator: &mut Validator) -> Vec<Transaction> {
     samples
 }
 
+fn evict_page_cache(directory: &Path) {
+    for entry in fs::read_dir(directory).unwrap() {
+        let file = File::open(entry.unwrap().path()).unwrap();
+        file.sync_all().unwrap();
+        fadvise(file, 0, None, Advice::DontNeed).unwrap();
+    }
+}
+
 /// `read_from` returns the number of blocks that it has read from a height on.
 async fn measure_reader(name: &str, read_from: impl AsyncFn(u64) -> usize) {
     let (start, mut height) = (Instant::now(), 1);
@@ -62,7 +77,7 @@ async fn main() {
         client.get_blocks(height, 1000, Level::Full).await.unwrap().value.blocks.len()
     })
     .await;
-    measure_reader("unparsed, in ranges", async |height| {
+    measure_reader("unparsed JSON, in ranges", async |height| {
         validator
             .get(&format!("/v1/blocks?from_height={height}&limit=1000"))
             .await
@@ -73,6 +88,7 @@ async fn main() {
     .await;
     let (mut durations, mut max_bytes) = (Vec::<Duration>::new(), 0);
     for transaction in samples.iter().skip((MAX_BLOCK_EXPIRY_MS / INTERVAL_MS) as usize).step_by(5) {
+        evict_page_cache(validator.directory.path());
         let start = Instant::now();
         let proof =
             client.find_proof(&transaction.compute_id(), transaction.expires_at_ms, Level::Full).await;
@@ -81,5 +97,8 @@ async fn main() {
     }
     durations.sort();
     let (median, max) = (durations[durations.len() / 2], durations[durations.len() - 1]);
-    println!("old proofs: median {median:.1?}, slowest of {} {max:.1?}, {max_bytes} bytes", durations.len());
+    println!(
+        "old proofs, from the disk: median {median:.1?}, slowest of {} {max:.1?}, {max_bytes} bytes",
+        durations.len()
+    );
 }

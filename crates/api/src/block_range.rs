@@ -1,4 +1,4 @@
-//! A JSON array of consecutive blocks.
+//! Consecutive blocks, as a JSON array or in binary.
 //!
 //! It joins the documents of single blocks, so a slow reader holds no more memory than one of those does. A failure
 //! after the first block only ends the array, and the client's next request gets the error.
@@ -12,6 +12,7 @@ use tiercert_types::Height;
 use tokio::task::JoinHandle;
 
 use crate::{
+    block_layout::BlockFormat,
     documents::{DocumentKey, Documents},
     error::Result,
 };
@@ -25,6 +26,7 @@ const MAX_PREFETCH_BYTES: usize = 1 << 20;
 
 struct RangeReader {
     documents: Arc<Documents>,
+    format: BlockFormat,
     /// The heights whose read has not started.
     next_height: Height,
     last_height: Height,
@@ -36,7 +38,8 @@ struct RangeReader {
 impl RangeReader {
     fn start_reads(&mut self, read_count: usize) {
         while self.reads.len() < read_count && self.next_height <= self.last_height {
-            let (documents, key) = (self.documents.clone(), DocumentKey::Block(self.next_height));
+            let (documents, key) =
+                (self.documents.clone(), DocumentKey::Block(self.next_height, self.format));
             self.reads.push_back(tokio::spawn(async move { documents.open_document(key).await }));
             self.next_height += 1;
         }
@@ -72,14 +75,16 @@ pub(crate) async fn open_block_range(
     documents: &Arc<Documents>,
     first_height: Height,
     last_height: Height,
+    format: BlockFormat,
 ) -> Result<Body> {
-    let (length, first) = documents.open_document(DocumentKey::Block(first_height)).await?;
+    let (length, first) = documents.open_document(DocumentKey::Block(first_height, format)).await?;
     let (documents, next_height) = (documents.clone(), first_height + 1);
     let mut reader =
-        RangeReader { documents, next_height, last_height, reads: VecDeque::new(), total_bytes: 0 };
+        RangeReader { documents, format, next_height, last_height, reads: VecDeque::new(), total_bytes: 0 };
     reader.add_document(length);
     let others = stream::unfold(reader, |mut reader| async { Some((reader.take_document().await?, reader)) });
-    let write_text = |text: &'static str| stream::iter([Ok(Bytes::from(text))]);
+    let write_text =
+        move |text: &'static str| stream::iter((format == BlockFormat::Json).then(|| Ok(Bytes::from(text))));
     let others = others.flat_map(move |body| write_text(",").chain(body.into_data_stream()));
     Ok(Body::from_stream(
         write_text("[").chain(first.into_data_stream()).chain(others).chain(write_text("]")),

@@ -18,7 +18,7 @@ use tiercert_types::{Genesis, Height};
 use tokio::sync::OnceCell;
 
 use crate::{
-    block_layout::BlockLayout,
+    block_layout::{BlockFormat, BlockLayout},
     error::Result,
     jobs::{JobQueue, MAX_READ_DELAY},
     json::append_json,
@@ -31,12 +31,12 @@ const CHUNK_BYTES: usize = 16 << 10;
 pub(crate) enum DocumentKey {
     Genesis,
     CompactGenesis,
-    Block(Height),
+    Block(Height, BlockFormat),
 }
 
 #[derive(Clone, Default)]
 struct Document {
-    json: Bytes,
+    bytes: Bytes,
     /// `None` for the genesis.
     layout: Option<Arc<BlockLayout>>,
 }
@@ -62,22 +62,23 @@ pub(crate) struct Documents {
 
 fn serialize_document(ledger: &Ledger, key: DocumentKey) -> Result<Document> {
     let serialize_genesis = |genesis: &Genesis| {
-        let mut json = Vec::new();
-        append_json(&mut json, genesis);
-        Document { json: json.into(), layout: None }
+        let mut bytes = Vec::new();
+        append_json(&mut bytes, genesis);
+        Document { bytes: bytes.into(), layout: None }
     };
     Ok(match key {
         DocumentKey::Genesis => serialize_genesis(&ledger.genesis),
         DocumentKey::CompactGenesis => serialize_genesis(&ledger.genesis.to_compact()),
-        DocumentKey::Block(height) => {
-            let (layout, json) = BlockLayout::new(&*ledger.load_block(height)?);
-            Document { json, layout: Some(Arc::new(layout)) }
+        DocumentKey::Block(height, format) => {
+            let (header, body) = ledger.load_body(height)?;
+            let (layout, bytes) = BlockLayout::new(header, &body, format);
+            Document { bytes, layout: Some(Arc::new(layout)) }
         }
     })
 }
 
 fn sum_cached_bytes(entries: &HashMap<DocumentKey, Entry>) -> usize {
-    entries.values().map(|entry| entry.document.json.len()).sum()
+    entries.values().map(|entry| entry.document.bytes.len()).sum()
 }
 
 impl Documents {
@@ -95,7 +96,7 @@ impl Documents {
         sum_cached_bytes(&self.entries.lock())
     }
 
-    /// Returns the length and the JSON of a document. A block's height must be published.
+    /// Returns the length and the bytes of a document. A block's height must be published.
     pub async fn open_document(self: &Arc<Self>, key: DocumentKey) -> Result<(usize, Body)> {
         let reader = Reader::new(self.clone(), key);
         let load_document = async || match self.get_cached_document(key) {
@@ -106,10 +107,10 @@ impl Documents {
             }
         };
         let first_read = self.join_first_read(key);
-        let Document { json, layout } = first_read.get_or_init(load_document).await.clone()?;
-        let length = json.len();
+        let Document { bytes, layout } = first_read.get_or_init(load_document).await.clone()?;
+        let length = bytes.len();
         if length <= CHUNK_BYTES {
-            return Ok((length, json.into()));
+            return Ok((length, bytes.into()));
         }
         let chunks =
             futures::stream::try_unfold((reader, layout, 0), move |(reader, layout, offset)| async move {
@@ -117,12 +118,12 @@ impl Documents {
                     return Ok(None);
                 }
                 // The failure closes the connection or resets the stream, before the declared length.
-                let json = reader
+                let bytes = reader
                     .documents
-                    .load_json(key, layout.clone(), offset)
+                    .load_bytes(key, layout.clone(), offset)
                     .await
                     .map_err(io::Error::other)?;
-                let chunk = Bytes::copy_from_slice(&json[..json.len().min(CHUNK_BYTES)]);
+                let chunk = Bytes::copy_from_slice(&bytes[..bytes.len().min(CHUNK_BYTES)]);
                 let end = offset + chunk.len();
                 io::Result::Ok(Some((chunk, (reader, layout, end))))
             });
@@ -138,20 +139,20 @@ impl Documents {
         first_read
     }
 
-    /// Returns some of the JSON from `offset` on.
-    async fn load_json(
+    /// Returns some of the bytes from `offset` on.
+    async fn load_bytes(
         self: &Arc<Self>,
         key: DocumentKey,
         layout: Option<Arc<BlockLayout>>,
         offset: usize,
     ) -> Result<Bytes> {
         if let Some(document) = self.get_cached_document(key) {
-            return Ok(document.json.slice(offset..));
+            return Ok(document.bytes.slice(offset..));
         }
         let documents = self.clone();
         let job = move || match layout {
-            Some(layout) => layout.load_json(&documents.ledger, offset),
-            None => Ok(documents.load_document(key)?.json.slice(offset..)),
+            Some(layout) => layout.load_part(&documents.ledger, offset),
+            None => Ok(documents.load_document(key)?.bytes.slice(offset..)),
         };
         self.part_jobs.run_job(job).await
     }
@@ -168,19 +169,19 @@ impl Documents {
 
     fn get_cached_document(&self, key: DocumentKey) -> Option<Document> {
         let mut entries = self.entries.lock();
-        let entry = entries.get_mut(&key).filter(|entry| !entry.document.json.is_empty())?;
+        let entry = entries.get_mut(&key).filter(|entry| !entry.document.bytes.is_empty())?;
         entry.read_at = Instant::now();
         Some(entry.document.clone())
     }
 
     /// Evicts the least recently read documents as needed.
     fn insert_document(&self, key: DocumentKey, document: &Document) {
-        let (mut entries, json) = (self.entries.lock(), &document.json);
-        if json.len() <= CHUNK_BYTES || !entries.contains_key(&key) {
+        let (mut entries, bytes) = (self.entries.lock(), &document.bytes);
+        if bytes.len() <= CHUNK_BYTES || !entries.contains_key(&key) {
             return;
         }
-        while sum_cached_bytes(&entries) + json.len() > self.max_bytes {
-            let cached = entries.values_mut().filter(|entry| !entry.document.json.is_empty());
+        while sum_cached_bytes(&entries) + bytes.len() > self.max_bytes {
+            let cached = entries.values_mut().filter(|entry| !entry.document.bytes.is_empty());
             let Some(oldest) = cached.min_by_key(|entry| entry.read_at) else { break };
             oldest.document = Document::default();
         }

@@ -508,6 +508,18 @@ impl Ledger {
         }
     }
 
+    /// As [`Self::load_block`], for the header and the body. It relies on the log's checksums, and hashes nothing.
+    pub(crate) fn load_body(&self, height: Height) -> Result<(Header, Bytes)> {
+        if let Some(block) = self.get_recent_block(height) {
+            return Ok((block.header.clone(), block.body.clone()));
+        }
+        let encoded = Bytes::from(require_stored(height, self.reader.read_final_encoded(height))?);
+        let mut remaining = &encoded[..];
+        let (header, _metadata, length): (Header, Vec<u8>, u32) =
+            borsh::BorshDeserialize::deserialize(&mut remaining).expect("a stored block has a body");
+        Ok((header, encoded.slice_ref(&remaining[..length as usize])))
+    }
+
     /// Returns the start of a published `epoch` above 0. It may read from storage.
     pub(crate) fn load_epoch_start(&self, epoch: Epoch) -> Result<Arc<EpochStart>> {
         let recent = self.chain.lock().epoch_starts.iter().find(|start| start.info.epoch == epoch).cloned();

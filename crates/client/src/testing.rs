@@ -25,7 +25,7 @@ use axum::{
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tiercert_types::{Hash, Level, Transaction, batch::decode_batch};
+use tiercert_types::{Block, Hash, Header, Level, Transaction, batch::decode_batch};
 use tokio::{sync::oneshot, time::sleep};
 
 pub use self::chain::{
@@ -270,7 +270,17 @@ async fn handle_request(
         }
         _ => {}
     }
+    if query.get("format").is_some_and(|format| format == "binary") {
+        return Vec::from_iter(value.as_array().unwrap().iter().flat_map(encode_binary_block))
+            .into_response();
+    }
     Json(value).into_response()
+}
+
+fn encode_binary_block(block: &Value) -> Vec<u8> {
+    let header: Header = serde_json::from_value(block["header"].clone()).unwrap();
+    let transactions: Vec<Transaction> = serde_json::from_value(block["transactions"].clone()).unwrap();
+    borsh::to_vec(&(header, &Block::encode_transactions(&transactions)[..])).unwrap()
 }
 
 /// Returns the next event or heartbeat, and the height after it.

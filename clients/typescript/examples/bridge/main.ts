@@ -39,13 +39,12 @@ async function runBridge(client: Client, genesis: Genesis, custodianKey: string,
   // The nonces make a replay safe.
   const checkpoint = state.isCheckpointBound() ? state.readCheckpoint() : { fromHeight: 1 };
   // Level saved, because a payout must not depend on a block that a crash could make unavailable.
-  for await (const { value: block, endpoint } of client.followHeaders({
+  for await (const { value: block, endpoint } of client.followBlocks({
     level: "saved",
     ...checkpoint,
   })) {
-    const { height, transaction_count } = block.header;
-    const transactions = transaction_count > 0 ? (await client.getTransactions(block, Infinity)).value : [];
-    for (const transaction of transactions) {
+    const { height } = block.header;
+    for (const transaction of block.transactions) {
       const transfer = parseTransfer(transaction.payload, chainId, publicKey);
       if (!transfer) continue;
       // An application may reject a transfer that a block includes.

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
 use crate::{
-    block_layout::BlockDocument,
+    block_layout::{BlockDocument, BlockFormat},
     block_range::open_block_range,
     documents::DocumentKey,
     error::{ErrorCode, Result},
@@ -48,6 +48,9 @@ pub(super) struct RangeQuery {
     limit: Option<NonZeroU64>,
     /// The level that each block has reached: `preliminary` by default.
     level: Option<Level>,
+    /// `json` by default.
+    #[param(inline)]
+    format: Option<BlockFormat>,
 }
 
 async fn serve_document(api: &ApiState, key: DocumentKey) -> Result<Response> {
@@ -62,7 +65,11 @@ async fn serve_document(api: &ApiState, key: DocumentKey) -> Result<Response> {
 pub(super) async fn get_block(State(api): Api, path: PathResult<Height>) -> Result<Response> {
     let height = path?.0;
     api.ledger.get_progress().ensure_reached(height, Level::Preliminary)?;
-    Ok(allow_caching(&api, Level::Preliminary, serve_document(&api, DocumentKey::Block(height)).await?))
+    Ok(allow_caching(
+        &api,
+        Level::Preliminary,
+        serve_document(&api, DocumentKey::Block(height, BlockFormat::Json)).await?,
+    ))
 }
 
 /// Get consecutive final blocks.
@@ -71,13 +78,16 @@ pub(super) async fn get_block(State(api): Api, path: PathResult<Height>) -> Resu
 #[utoipa::path(get, path = "/v1/blocks", tag = "chain", params(RangeQuery),
     responses((status = 200, description = "The blocks", body = Vec<BlockDocument>)))]
 pub(super) async fn get_blocks(State(api): Api, query: QueryResult<RangeQuery>) -> Result<Response> {
-    let (RangeQuery { from_height, limit, level }, progress) = (query?.0, api.ledger.get_progress());
+    let (RangeQuery { from_height, limit, level, format }, progress) = (query?.0, api.ledger.get_progress());
     let (first_height, level) = (from_height.unwrap_or(Height(1)), level.unwrap_or(Level::Preliminary));
     progress.ensure_reached(first_height, level)?;
     let length = limit.map_or(DEFAULT_RANGE_LENGTH, NonZeroU64::get).min(MAX_RANGE_LENGTH);
     let last_height = progress.get_height(level).min(first_height + (length - 1));
-    let body = open_block_range(&api.documents, first_height, last_height).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+    let format = format.unwrap_or_default();
+    let body = open_block_range(&api.documents, first_height, last_height, format).await?;
+    let content_type =
+        if format == BlockFormat::Json { "application/json" } else { "application/octet-stream" };
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
 }
 
 /// Get the finality object of a height.

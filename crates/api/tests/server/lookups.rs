@@ -43,6 +43,18 @@ async fn a_range_has_the_single_blocks_up_to_its_limit_and_its_level() {
 }
 
 #[tokio::test]
+async fn the_client_reads_stored_and_recent_blocks_from_a_binary_range() {
+    let mut validator = Validator::start();
+    let expected = [3, 0, 700, 1].map(|count| build_transactions(count, 100 + count));
+    expected.iter().for_each(|transactions| drop(validator.save_block(None, transactions)));
+    let endpoints = [validator.address.to_string()];
+    let client =
+        tiercert_client::Client::new(validator.chain.genesis.clone(), endpoints, Default::default()).unwrap();
+    let range = client.get_blocks(1, 9, Level::Full).await.unwrap().value;
+    assert!(range.blocks.into_iter().map(|block| block.transactions).eq(expected));
+}
+
+#[tokio::test]
 async fn a_range_ends_before_8_mib_and_before_a_damaged_block() {
     let mut validator = Validator::start();
     for count in [30, 30, 30, 70, 1] {

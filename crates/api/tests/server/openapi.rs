@@ -58,6 +58,7 @@ async fn every_documented_response_matches_a_real_one() {
                 let value = match (parameter["in"].as_str().unwrap(), parameter["name"].as_str().unwrap()) {
                     ("query", "wait") if method == "get" => json!(true),
                     ("query", "wait" | "level") => json!("saved"),
+                    ("query", "format") => json!("json"),
                     ("query", "result") => json!(false),
                     ("query", "chain_id") => json!(validator.chain.genesis.chain_id),
                     ("query", _) => json!(1),

@@ -10,8 +10,8 @@ use clap::{Args, value_parser};
 use futures::future::select_all;
 use serde::Serialize;
 use tiercert_client::{
-    Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower, GenesisCoverage, Height,
-    Level, Served, Start, Transaction, VerifiedBlock,
+    BlockReader, Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower,
+    GenesisCoverage, Height, Level, Served, Start, Transaction, VerifiedBlock,
 };
 
 use super::{arguments::ConnectionArguments, document::WithEpochs};
@@ -94,9 +94,10 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let levels = if arguments.all_levels { &Level::ALL[..] } else { &[arguments.level] };
     let start = arguments.from_height.map_or(Start::Latest, Start::Height);
     let mut subscriptions = vec![Subscription::new(&client, levels[0], start)];
+    let mut blocks = BlockReader::new(client.clone(), levels[0]);
     let timeout = arguments.timeout_ms.map_or(Duration::MAX, Duration::from_millis);
     while let Some(height) =
-        tokio::time::timeout(timeout, print_next(&client, &mut subscriptions, &arguments))
+        tokio::time::timeout(timeout, print_next(&client, &mut subscriptions, &mut blocks, &arguments))
             .await
             .map_err(|_| anyhow::anyhow!("no verified block within {} ms", timeout.as_millis()))??
     {
@@ -112,6 +113,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 async fn print_next(
     client: &Client,
     subscriptions: &mut [Subscription],
+    blocks: &mut BlockReader,
     arguments: &Arguments,
 ) -> anyhow::Result<Option<Height>> {
     let (mut reads, mut max_count) = (Vec::new(), arguments.count.unwrap_or(u64::MAX));
@@ -130,7 +132,7 @@ async fn print_next(
     let (finality, subscription) = (finality?, &mut subscriptions[index]);
     subscription.printed_count += 1;
     let block = if arguments.transactions && index == 0 {
-        Some(fetch_block(client, &finality.value).await?)
+        Some(fetch_block(blocks, &finality.value).await?)
     } else {
         None
     };
@@ -144,10 +146,10 @@ async fn print_next(
 
 /// Retries until an endpoint serves the body that the certified header commits to, unless all serve another
 /// or have pruned it.
-async fn fetch_block(client: &Client, finality: &Finality) -> anyhow::Result<VerifiedBlock> {
+async fn fetch_block(blocks: &mut BlockReader, finality: &Finality) -> anyhow::Result<VerifiedBlock> {
     loop {
-        match client.get_block(finality).await {
-            Ok(block) => return Ok(block.value),
+        match blocks.get_block(finality).await {
+            Ok(block) => return Ok(block),
             Err(Error::Endpoints(errors)) if errors.iter().all(is_invalid) => {
                 return Err(Error::Endpoints(errors).into());
             }

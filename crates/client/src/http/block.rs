@@ -25,7 +25,7 @@ pub const MAX_BLOCK_JSON_BYTES: usize = MAX_JSON_EXPANSION * MAX_BLOCK_BYTES + M
 #[derive(Deserialize)]
 pub(super) struct BlockResponse {
     pub header: Header,
-    transactions: Vec<Transaction>,
+    pub transactions: Vec<Transaction>,
 }
 
 impl BlockResponse {

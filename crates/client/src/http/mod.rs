@@ -27,7 +27,7 @@ mod transport;
 
 pub use batch::{BatchResults, split_batches};
 pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
-pub use block_range::BlockRange;
+pub use block_range::{BlockRange, BlockReader};
 pub use client::Client;
 pub use endpoints::{Endpoints, Served};
 pub use error::{EndpointError, Error, Failure};

@@ -44,7 +44,7 @@ impl MockChain {
         )
     }
 
-    fn with_genesis(
+    pub fn with_genesis(
         mut keys: TestChain,
         edit: impl FnOnce(&mut Genesis),
         contents: impl IntoIterator<Item = (Slot, Vec<Transaction>)>,

@@ -2,9 +2,10 @@
 
 use serde_json::{Value, json};
 use tiercert_client::{
-    Error, Outcome,
-    testing::{Behavior, build_chain, build_epoch_chain, build_transaction},
+    BlockReader, Error, Outcome,
+    testing::{Behavior, MockChain, build_chain, build_epoch_chain, build_transaction},
 };
+use tiercert_crypto::testing::TestChain;
 use tiercert_types::Level;
 
 use crate::{assert_invalid, get_options, start_endpoints, tamper_with};
@@ -50,4 +51,28 @@ async fn the_outcome_of_an_old_transaction_takes_one_request() {
     let outcome = client.get_outcome(&transaction.compute_id(), transaction.expires_at_ms, Level::Full).await;
     assert!(matches!(outcome, Ok(Outcome::Included { .. })), "{outcome:?}");
     assert_eq!(endpoint.state.requests.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn old_blocks_are_read_in_growing_ranges_or_singly_if_those_fail() {
+    let contents = (1..=15).map(|height| (height, vec![build_transaction(height, 0)]));
+    let chain =
+        MockChain::with_genesis(TestChain::new(4, 1), |genesis| genesis.genesis_time_ms = 0, contents);
+    let drop_ranges = tamper_with(|_, value| value.as_array_mut().into_iter().for_each(Vec::clear));
+    for (behavior, expected_counts) in [(Behavior::Honest, [3, 1]), (drop_ranges, [1, 15])] {
+        let (client, [endpoint]) = start_endpoints(&chain, [behavior], get_options());
+        let mut reader = BlockReader::new(client, Level::Full);
+        for height in 1..=15 {
+            let block = reader.get_block(&chain.get_finality(height, Level::Full)).await.unwrap();
+            assert_eq!(block.transactions[0], build_transaction(height, 0));
+        }
+        let requests = endpoint.state.requests.lock();
+        let count_requests = |is_range| {
+            requests
+                .iter()
+                .filter(|(_, path, _)| path.starts_with("/v1/blocks") && (path == "/v1/blocks") == is_range)
+                .count()
+        };
+        assert_eq!([true, false].map(count_requests), expected_counts);
+    }
 }
