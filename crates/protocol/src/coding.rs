@@ -18,7 +18,7 @@ pub const MAX_STRIPE_COUNT: usize = MAX_DATA_STRIPE_COUNT + MAX_DATA_STRIPE_COUN
 /// block although relays fail.
 const MIN_STRIPE_COUNT: usize = 3;
 /// A body up to this size is copied, and not cut.
-const MAX_COPIED_BYTES: usize = 1024;
+pub const MAX_COPIED_BYTES: usize = 1024;
 const MIN_PARITY_COUNT: usize = MAX_STRIPE_COUNT - MAX_DATA_STRIPE_COUNT;
 /// The most stripes for each data stripe, unless the body is copied. It bounds the memory of a faulty proposal.
 const MAX_EXPANSION_FACTOR: usize = 1 + MIN_STRIPE_COUNT;

@@ -33,7 +33,7 @@ pub use self::survey::{
     AnswerGroup, Condition, Fact, MAX_GROUPS_PER_KIND, NoncePath, RequestKind, Scope, SurveyOptions,
     SurveyStep,
 };
-use crate::coding::{StripeLayout, StripeSet};
+use crate::coding::{MAX_COPIED_BYTES, StripeLayout, StripeSet};
 
 /// An answer with blocks ends once it has reached this size, so that it fits into the peer's send queue.
 pub const MAX_ANSWER_BYTES: usize = 3 << 20;
@@ -534,11 +534,12 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
 
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
-        // The round waits for a cut, which must not queue behind the batches of later blocks.
+        // The round waits for a cut or a small body, which must not queue behind the batches of later blocks.
         if let Self::Stripes { proposal, stripes, .. } = self
             && proposal.layout.is_copied()
         {
-            return !stripes.first().is_some_and(|(_, bytes)| Cut::has_marker(bytes));
+            return proposal.layout.body_bytes as usize > MAX_COPIED_BYTES
+                && !stripes.first().is_some_and(|(_, bytes)| Cut::has_marker(bytes));
         }
         matches!(
             self,

@@ -262,6 +262,15 @@ impl Timeouts {
         self.syncing_us > 0
     }
 
+    fn get_min_local_us(&self) -> u64 {
+        (self.delay_us / 4).max(30_000)
+    }
+
+    /// What slow processors and disks add to `local_us`.
+    pub fn get_host_delay_us(&self) -> u64 {
+        self.local_us - self.get_min_local_us()
+    }
+
     fn apply_samples(&mut self) {
         let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
         let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
@@ -274,8 +283,8 @@ impl Timeouts {
             .max(own_us)
             .min(MAX_OWN_SLOWDOWN * base_us);
         self.pull_us = self.delay_us * self.hedge_us / base_us;
-        self.local_us = (self.delay_us / 4)
-            .max(30_000)
+        self.local_us = self
+            .get_min_local_us()
             .max(2 * sync_us)
             .max(LOCAL_WAIT_COUNT * lateness_us)
             .max(certificate_us.saturating_sub(base_us))

@@ -184,6 +184,11 @@ impl Assembly {
             && chain.get_tree().lacks_proven_block(header, header.compute_hash())
     }
 
+    /// Whether any stripe has come along its tree.
+    pub fn has_timely_stripe(&self) -> bool {
+        !self.timely.is_empty()
+    }
+
     /// Whether the proposer has signed wrong parity.
     pub fn has_wrong_parity(&self) -> bool {
         self.usable.count() < self.stripes.len()

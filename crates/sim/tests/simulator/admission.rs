@@ -6,7 +6,7 @@ use tiercert_types::Level;
 
 use crate::{
     load::*,
-    trials::{Trial, run_trials},
+    trials::{Trial, bound_known_misses, run_trials},
 };
 
 const FOUR_REGION_DELAYS_MS: [[u64; 4]; 4] =
@@ -361,9 +361,7 @@ fn overload_with_blocks_every_5_s_leaves_validators_ready() {
     });
 }
 
-/// A known issue: `journal/bug-admission-refuses-load-that-fits.md`.
 #[test]
-#[should_panic(expected = "misses in 384 seeds")]
 fn start_of_an_overload_lets_no_transaction_with_a_lifetime_of_6_s_expire() {
     run_trials(384, |trial| {
         let sender = Sender::new(trial.select(0..13, 1), 5_000_000, MEDIUM_BYTES);
@@ -437,6 +435,13 @@ fn check_overload_of_one_slow_disk(inject_fault: fn(&mut Run)) {
 #[test]
 #[should_panic(expected = "misses in 1 seeds")]
 fn one_large_transaction_at_each_validator_does_not_expire_in_the_smallest_blocks() {
+    bound_known_misses(
+        &[("accepted transactions that expired", 4)],
+        check_one_large_transaction_at_each_validator,
+    );
+}
+
+fn check_one_large_transaction_at_each_validator() {
     run_trials(1, |trial| {
         let mut config = Config { block_interval_ms: 5000, ..Config::new(16) };
         config.parameters.max_block_bytes = 128 << 10;

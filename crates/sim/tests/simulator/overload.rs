@@ -220,9 +220,7 @@ fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
     check_slow_proposers(10);
 }
 
-/// A known issue: `journal/bug-noisy-samples-set-block-limit.md`.
 #[test]
-#[should_panic(expected = "misses in")]
 fn slow_proposers_cause_no_refusal_at_the_start_of_a_load() {
     check_slow_proposers(1);
 }

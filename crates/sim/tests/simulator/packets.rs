@@ -110,9 +110,7 @@ fn region_does_not_fall_further_behind_with_udp_blocked_and_1_percent_loss() {
     });
 }
 
-/// A known issue: `journal/bug-admission-refuses-load-that-fits.md`.
 #[test]
-#[should_panic(expected = "misses in")]
 fn start_of_a_tenfold_overload_lets_no_transaction_with_a_lifetime_of_4_s_expire() {
     run_trials(48, |trial| {
         let sender = Sender::new(trial.select(0..13, 1), 15_000_000, MEDIUM_BYTES);

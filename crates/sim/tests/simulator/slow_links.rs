@@ -16,7 +16,7 @@ use crate::{
     load::*,
     packets::start_on_links,
     support::{measure_past_rounds, to_index},
-    trials::{Trial, run_trials},
+    trials::{Trial, bound_known_misses, run_trials},
 };
 
 /// `mbit_s` has the link rate of each region.
@@ -168,7 +168,7 @@ fn simultaneous_batches_at_all_idle_validators_do_not_expire() {
     });
 }
 
-/// The blocks that are in flight at the change are sized for the earlier rate.
+/// The batches that are in flight at the change are sized for the earlier rate.
 fn check_capacity_loss(seed_count: u64, max_round_ms: u64) {
     run_trials(seed_count, |trial| {
         let senders = [Sender::new(0..6, 2_080_000, MEDIUM_BYTES)];
@@ -224,17 +224,24 @@ fn second_loss_of_capacity_after_12_s_times_out_no_round() {
     });
 }
 
-/// A known issue: `journal/bug-k6-halt-after-capacity-loss.md`. The limit is that of any other overload.
+/// A known issue: `journal/lanes-only.md`. The limit is that of any other overload.
 #[test]
 #[should_panic(expected = "misses in 2 seeds")]
 fn overloaded_links_that_lose_nine_tenths_of_their_rate_keep_rounds_within_1500_ms() {
-    check_capacity_loss(2, 1500);
+    bound_known_misses(&[("slowest round in ms", 7000)], || check_capacity_loss(2, 1500));
 }
 
-/// The same known issue. Small blocks fit in the bucket, and so overstate the rate.
+/// The same known issue. The validators that no quorum needs fall behind.
 #[test]
 #[should_panic(expected = "misses in 2 seeds")]
 fn overload_behind_policers_keeps_rounds_within_1500_ms() {
+    bound_known_misses(
+        &[("slowest round in ms", 12_000), ("missed slots per 1,000", 100)],
+        check_overload_behind_policers,
+    );
+}
+
+fn check_overload_behind_policers() {
     run_trials(2, |trial| {
         let policy = ExcessPolicy::Policer { bucket_bytes: 500_000 };
         let mut run = start_on_links(trial, Config::new(13), &[10; 3], Path::default(), policy)?;

@@ -24,6 +24,8 @@ pub struct Acknowledger {
     /// By recipient, and then by validator and source.
     unsent: BTreeMap<ValidatorIndex, BTreeMap<[ValidatorIndex; 2], Acknowledgement>>,
     send_at_us: u64,
+    /// The combiners that got the last acknowledgement.
+    combiners: Vec<ValidatorIndex>,
 }
 
 /// Whether acknowledgements pass through combiners, so that no source is connected to all validators.
@@ -52,8 +54,21 @@ impl Acknowledger {
     pub fn acknowledge_batch(&mut self, id: BatchId, store: &Store, context: &Context) {
         let repair_wait_us = store.get_repair_wait_us(context) as u32;
         let acknowledgement = Acknowledgement { validator: context.config.index, id, repair_wait_us };
-        for recipient in if uses_combiners(context) { list_combiners(context) } else { vec![id.source] } {
+        if !uses_combiners(context) {
+            self.queue_acknowledgement(id.source, acknowledgement);
+            return;
+        }
+        self.combiners = list_combiners(context);
+        for recipient in self.combiners.clone() {
             self.queue_acknowledgement(recipient, acknowledgement);
+        }
+    }
+
+    /// Acknowledges the open batches again if the combiners have changed, since the earlier ones may have failed.
+    pub fn repeat_acknowledgements(&mut self, store: &Store, context: &Context) {
+        if !self.combiners.is_empty() && self.combiners != list_combiners(context) {
+            self.combiners.clear();
+            store.iter_open_acknowledged_tips().for_each(|id| self.acknowledge_batch(id, store, context));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Builds the blocks of other proposers from their cuts, and finds the sources whose batches keep this validator from voting.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tiercert_types::{ValidatorIndex, View};
 
@@ -14,10 +14,10 @@ use crate::{
     timeouts::FAILURE_US,
 };
 
-/// A lane whose batch has cost a view is left out of this validator's cuts for this long. Congestion causes that too, so
-/// only repetitions double the time, up to `FAILURE_US`.
+/// A lane whose batch has delayed a view is left out of this validator's cuts for this long. Congestion causes that too, so
+/// only repetitions double the time, up to `FAILURE_US`. They quadruple it if no stripe came along its tree.
 const MIN_EXCLUSION_US: u64 = 1_000_000;
-/// The position among the repairers that a validator without that role takes.
+/// The most repairers that ask before a validator does.
 const LAST_RANK: usize = 12;
 
 struct Exclusion {
@@ -29,7 +29,7 @@ struct Exclusion {
 pub struct Cuts {
     /// The batches for which a proposer was asked, each with the monotonic time until which its answer is expected.
     queries: BTreeMap<BatchId, u64>,
-    /// The parts that were missing when the view `missed_view` timed out. Each counts once its signed header is known, since
+    /// The parts that were overdue in the view `missed_view`. Each counts once its signed header is known, since
     /// a faulty proposer can invent any.
     missed_parts: Vec<CutPart>,
     missed_view: View,
@@ -46,13 +46,19 @@ fn get_query_delay_us(context: &Context) -> u64 {
         .get_repairers(config.region)
         .iter()
         .chain(relays.get_cell_repairers(config.topology.get_cell(config.index)));
-    let rank = repairers.take(LAST_RANK).position(|&repairer| repairer == config.index).unwrap_or(LAST_RANK);
+    let earlier = repairers.take(LAST_RANK).take_while(|&&repairer| repairer != config.index);
+    let rank = earlier.filter(|&&repairer| !context.failures.is_avoided(repairer)).count();
     context.timeouts.pull_us * (2 + rank as u64) / 2
 }
 
 /// Whether the source has signed the batch that `part` names.
 fn is_signed(part: &CutPart, store: &Store) -> bool {
     store.get_batch(part.id).is_some_and(|batch| batch.signed.get_fingerprint() == part.fingerprint)
+}
+
+/// Whether a stripe of that batch has come along its tree.
+fn is_relayed(part: &CutPart, store: &Store) -> bool {
+    store.get_batch(part.id).is_some_and(|batch| batch.assembly.has_timely_stripe())
 }
 
 impl Cuts {
@@ -123,19 +129,24 @@ impl Cuts {
         let has_other_version = |part: &CutPart| {
             store.get_batch(part.id).is_some_and(|batch| batch.signed.get_fingerprint() != part.fingerprint)
         };
+        // The relays and repairers that have not delivered the proposal will not deliver its batches either.
+        let query_delay_us = if assembly.has_timely_stripe() { get_query_delay_us(context) } else { 0 };
         if missing.clone().any(has_other_version)
-            || outbox.timers.poll(start_us + get_query_delay_us(context) + store.get_pull_delay_us(context))
+            || outbox.timers.poll(start_us + query_delay_us + store.get_pull_delay_us(context))
         {
             self.query_batches(missing.clone(), proposer, context, outbox);
         }
-        if view > self.missed_view && outbox.timers.poll(start_us + context.timeouts.body_us) {
-            (self.missed_view, self.missed_parts) = (
-                view,
-                missing
-                    .filter(|part| store.get_batch(part.id).is_none() || is_incomplete(part))
-                    .cloned()
-                    .collect(),
-            );
+        // A batch that only the proposer has delays the round, even if the view does not time out.
+        let is_unrelayed = |part: &&CutPart| !is_relayed(part, store);
+        let query_at_us = start_us + get_query_delay_us(context) + store.get_pull_delay_us(context);
+        if view > self.missed_view
+            && missing.clone().any(|part| is_unrelayed(&part))
+            && outbox.timers.poll(query_at_us)
+        {
+            (self.missed_view, self.missed_parts) = (view, missing.filter(is_unrelayed).cloned().collect());
+        } else if view > self.missed_view && outbox.timers.poll(start_us + context.timeouts.body_us) {
+            let is_absent = |part: &&CutPart| store.get_batch(part.id).is_none() || is_incomplete(part);
+            (self.missed_view, self.missed_parts) = (view, missing.filter(is_absent).cloned().collect());
         }
     }
 
@@ -144,14 +155,15 @@ impl Cuts {
         self.queries.retain(|_, until_us| now_us < *until_us);
         self.exclusions.retain(|_, exclusion| now_us < exclusion.until_us + FAILURE_US);
 
-        let sources = BTreeSet::from_iter(
-            self.missed_parts.iter().filter(|part| is_signed(part, store)).map(|part| part.id.source),
-        );
-        self.missed_parts.retain(|part| !sources.contains(&part.id.source));
-        for source in sources {
+        let mut factors = BTreeMap::new();
+        for part in self.missed_parts.iter().filter(|part| is_signed(part, store)) {
+            factors.insert(part.id.source, if is_relayed(part, store) { 2 } else { 4 });
+        }
+        self.missed_parts.retain(|part| !factors.contains_key(&part.id.source));
+        for (source, factor) in factors {
             let previous = self.exclusions.get(&source);
             let duration_us =
-                previous.map_or(MIN_EXCLUSION_US, |last| (2 * last.duration_us).min(FAILURE_US));
+                previous.map_or(MIN_EXCLUSION_US, |last| (factor * last.duration_us).min(FAILURE_US));
             self.exclusions.insert(source, Exclusion { duration_us, until_us: now_us + duration_us });
         }
     }

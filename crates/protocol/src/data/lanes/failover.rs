@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 
 use tiercert_types::{Block, ValidatorIndex};
 
-use super::{store::Store, stream::StreamSender};
+use super::{
+    store::{QUEUEING_FACTOR, Store},
+    stream::StreamSender,
+};
 use crate::{
     data::{
         pool::{EntryId, Pool},
@@ -15,16 +18,12 @@ use crate::{
     timeouts::FAILURE_US,
 };
 
-/// A source has failed once this many final blocks have lacked a transaction, and `get_transaction_us` has passed.
-const MAX_MISSED_BLOCK_COUNT: usize = 2;
-/// Both bounds grow by the first factor while it sends batches, and by the second while its lane is limited.
+/// A source has failed once two final blocks have lacked a transaction, and `get_transaction_us` has passed. That time grows
+/// by the first factor while it sends batches, and by the second while its lane is limited. Each step adds one block.
 const BATCH_FACTOR: usize = 2;
 const LIMITED_FACTOR: usize = 3;
 /// This many full blocks count as one, since no other source would have found room in them.
-const FULL_BLOCK_COUNT: u64 = 4;
-/// All timeouts grow by this multiple of the queueing that this validator sees itself. No source would be faster then, and
-/// each change adds to the congestion.
-const QUEUEING_FACTOR: u64 = 8;
+const FULL_BLOCK_COUNT: u64 = 6;
 
 /// What a source is seen to do.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +66,7 @@ impl Progress {
         if is_full && !block.header.height.is_multiple_of(FULL_BLOCK_COUNT) {
             return;
         }
-        self.slot_times_ms.truncate(LIMITED_FACTOR * MAX_MISSED_BLOCK_COUNT);
+        self.slot_times_ms.truncate(LIMITED_FACTOR);
         self.slot_times_ms.push_front(context.config.slots.get_time_ms(block.header.slot));
     }
 
@@ -77,6 +76,11 @@ impl Progress {
 
     pub fn is_receipt_expected(&self) -> bool {
         self.asked_at_us.is_some()
+    }
+
+    /// The source is not frozen, so the timeout of a request starts again.
+    pub fn record_message(&mut self, context: &Context) {
+        self.requested_at_us = self.requested_at_us.map(|_| context.now.monotonic_us);
     }
 
     pub fn record_receipt(&mut self) {
@@ -125,11 +129,7 @@ impl Progress {
             LaneState::Limited => LIMITED_FACTOR,
         };
         let age_us = context.timeouts.get_transaction_us() * (factor * (4 + failure_count)) as u64 / 4;
-        self.is_overdue(
-            factor * MAX_MISSED_BLOCK_COUNT,
-            age_us + QUEUEING_FACTOR * store.get_pull_delay_us(context),
-            context,
-        )
+        self.is_overdue(factor + 1, age_us + QUEUEING_FACTOR * store.get_pull_delay_us(context), context)
     }
 
     /// Repeats the request for an overdue receipt, and returns whether `source` has ignored that too. Congested links

@@ -105,7 +105,10 @@ impl Intake {
     }
 
     fn compute_window_bytes(&mut self, context: &Context) -> usize {
-        get_own_min_bytes(context) + self.taken_bytes.sum_bytes(context)
+        // What fills the empty lane at the start of a load shows no rate, so the lane's part of a block is the bound.
+        let config = &context.config;
+        let max_bytes = config.parameters.max_block_bytes / config.topology.region_count;
+        get_own_min_bytes(context) + self.taken_bytes.sum_bytes(context).min(max_bytes)
     }
 
     /// Whether the source would soon take one more transaction. Unless the lane is limited, the credit exceeds the window, so
@@ -131,6 +134,13 @@ impl Intake {
             || 2 * block.transaction_ids.len() > config.get_max_transaction_count()
             || self.source.and_then(|source| store.get_lane(source)).is_some_and(|lane| lane.is_backlogged);
         self.stream.progress.record_final(block, is_full, context);
+    }
+
+    /// Takes any message of the lanes. On congested links, one may overtake a receipt.
+    pub fn record_message(&mut self, sender: ValidatorIndex, context: &Context) {
+        if self.source == Some(sender) {
+            self.stream.progress.record_message(context);
+        }
     }
 
     /// Returns whether a pass is needed.
@@ -212,7 +222,14 @@ impl Intake {
         }
     }
 
-    pub fn poll(&mut self, pool: &Pool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(
+        &mut self,
+        pool: &Pool,
+        max_inline_bytes: usize,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         if let Some(source) = self.source {
             self.send_due(source, pool, context, outbox);
         }
@@ -221,7 +238,7 @@ impl Intake {
                 let entries = pool.iter().skip_while(move |(entry_id, _)| *entry_id < first_id);
                 entries.map(|(entry_id, entry)| (entry_id, build_lane_entry(entry)))
             };
-            self.hedges.send_due(iter_from, HEDGE_BYTES, chain, context, outbox);
+            self.hedges.send_due(iter_from, HEDGE_BYTES.min(max_inline_bytes), chain, context, outbox);
         }
     }
 

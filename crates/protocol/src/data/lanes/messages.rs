@@ -42,6 +42,7 @@ impl Lanes {
         outbox: &mut Outbox,
     ) -> u64 {
         let config = &context.config;
+        self.intake.record_message(sender, context);
         match message {
             LaneMessage::Transactions { segment, needs_receipt } => {
                 if needs_receipt {

@@ -12,6 +12,7 @@
 mod acknowledger;
 mod closing;
 mod cuts;
+mod elasticity;
 mod failover;
 mod inbox;
 mod intake;
@@ -31,7 +32,7 @@ mod window;
 use std::collections::BTreeSet;
 
 use tiercert_consensus::is_includable;
-use tiercert_types::{Block, Transaction, ValidatorIndex};
+use tiercert_types::{Block, Transaction, ValidatorIndex, View};
 
 pub use self::selection::Selection;
 use self::{
@@ -78,6 +79,7 @@ pub struct Lanes {
     cuts: Cuts,
     /// The size of a body whose stripes reach this validator nearly at once.
     prompt_body_bytes: usize,
+    polled_view: View,
     verifier: Verifier,
 }
 
@@ -99,6 +101,7 @@ impl Lanes {
             inbox: Inbox::default(),
             cuts: Cuts::default(),
             prompt_body_bytes: INITIAL_INLINE_BYTES,
+            polled_view: View::ZERO,
             verifier,
         }
     }
@@ -188,7 +191,9 @@ impl Lanes {
             if self.store.has_equivocated(source) || self.cuts.is_excluded(source, context) {
                 continue;
             }
-            let candidates = lane.iter_available(context).flat_map(Candidate::iter_open);
+            let candidates = lane
+                .iter_available(self.store.get_pull_delay_us(context), context)
+                .flat_map(Candidate::iter_open);
             let weight = topology.get_mean_region_size();
             feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
         }
@@ -228,8 +233,11 @@ impl Lanes {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        if std::mem::replace(&mut self.polled_view, chain.get_view()) != chain.get_view() {
+            self.acknowledger.repeat_acknowledgements(&self.store, context);
+        }
         self.acknowledger.send_due(context, outbox);
-        self.intake.poll(pool, chain, context, outbox);
+        self.intake.poll(pool, self.get_max_inline_bytes(context), chain, context, outbox);
         let limits = InlineLimits {
             max_bytes: self.get_max_inline_bytes(context),
             max_work: limit_work(max_work, context),

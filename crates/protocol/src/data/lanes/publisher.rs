@@ -17,6 +17,8 @@ use crate::{
 
 /// A batch ends with the transaction that reaches this size.
 pub const MAX_BATCH_BYTES: usize = 1 << 20;
+/// A larger body leaves too few relays for as much parity as data.
+const MAX_REDUNDANT_BYTES: usize = 144 << 10;
 
 /// The proposers of this many views get the tip.
 pub const INFORMED_VIEW_COUNT: u64 = 3;
@@ -124,8 +126,17 @@ impl Publisher {
         let own_lane = store.get_lane(config.index).filter(|_| self.last_sequence.is_some());
         self.last_sequence = Some(sequence);
         let payload = encode_payload(entries);
-        let (layout, stripes) =
-            StripeLayout::encode_batch(&payload, &config.parameters, count_batch_relays(&config.topology));
+        let (transits, relay_count) = (plan_transits(chain, context), count_batch_relays(&config.topology));
+        // With the parity of a block, a small batch needs no repair after its transit region has failed.
+        let (layout, stripes) = if relay_count.is_none()
+            && !transits.is_empty()
+            && payload.len() <= MAX_REDUNDANT_BYTES
+            && !self.window.is_limited(context)
+        {
+            StripeLayout::encode(&payload, &config.parameters, config.topology.get_mean_region_size())
+        } else {
+            StripeLayout::encode_batch(&payload, &config.parameters, relay_count)
+        };
         self.window.record_batch(sequence, payload.len(), context);
         let header = BatchHeader {
             id: BatchId { source: config.index, sequence },
@@ -133,10 +144,7 @@ impl Publisher {
             first_open: own_lane.map_or(sequence, |lane| lane.first_open.min(sequence)),
             is_limited: self.window.is_limited(context),
             layout,
-            transits: plan_transits(chain, context)
-                .iter()
-                .map(|transit| [transit.via, transit.destination])
-                .collect(),
+            transits: transits.iter().map(|transit| [transit.via, transit.destination]).collect(),
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
         };
         let signed = Arc::new(self.signer.sign_batch(header, config.epoch));

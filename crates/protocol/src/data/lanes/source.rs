@@ -237,6 +237,7 @@ impl Source {
         let chain_bytes_per_second = self.chain_bytes.sum_bytes(context) as u64 * 1_000_000 / load_us;
         self.publisher.window.restart_if_idle(
             chain_bytes_per_second,
+            self.ordered_bytes,
             limits.max_bytes < INITIAL_INLINE_BYTES.min(context.config.parameters.max_block_bytes),
             context,
         );

@@ -32,6 +32,9 @@ const HOLDING_FACTOR: usize = 2;
 const MAX_BATCH_AGE_US: u64 = 30_000_000;
 /// A wait for repairs counts as far as it exceeds this multiple of the age of duplicates.
 const DUPLICATE_FACTOR: u64 = 4;
+/// The timeouts for a source grow by this multiple of the queueing that this validator sees itself. No source would be faster then, and
+/// each change adds to the congestion.
+pub const QUEUEING_FACTOR: u64 = 8;
 /// The rates of the lanes are compared over this time.
 const RATE_US: u64 = 2_000_000;
 /// For how long the lane of a source that has signed two batches with one id is not used.
@@ -61,8 +64,10 @@ impl Batch {
         let (config, body_bytes) = (&context.config, self.signed.header.layout.body_bytes as usize);
         let (settled_count, open_count) =
             (self.settled_count, self.get_open_entries().map_or(0, |(_, indices)| indices.len()));
-        let open_bytes = body_bytes - body_bytes * settled_count / (settled_count + open_count).max(1);
-        open_bytes.max(open_count * config.parameters.max_block_bytes / config.get_max_transaction_count())
+        // A block holds whole transactions.
+        let (max_bytes, mean_bytes) =
+            (config.parameters.max_block_bytes, body_bytes / (settled_count + open_count).max(1));
+        open_count * max_bytes / (max_bytes / mean_bytes.max(1)).clamp(1, config.get_max_transaction_count())
     }
 
     /// The payload of a complete batch, and the indices of its open entries.
@@ -198,9 +203,10 @@ impl Lane {
     }
 
     /// Iterates over the open batches that a block may take without delaying its round, in their order. If no
-    /// acknowledgements arrive, an old batch is taken anyway.
-    pub fn iter_available(&self, context: &Context) -> impl Iterator<Item = &Batch> {
-        let (now_us, timeout_us) = (context.now.monotonic_us, 2 * context.timeouts.view_us);
+    /// acknowledgements arrive, an old batch is taken anyway, but later if this validator sees `queueing_us`.
+    pub fn iter_available(&self, queueing_us: u64, context: &Context) -> impl Iterator<Item = &Batch> {
+        let (now_us, timeout_us) =
+            (context.now.monotonic_us, 2 * context.timeouts.view_us + QUEUEING_FACTOR * queueing_us);
         (self.first_open..Sequence::MAX).map_while(move |sequence| {
             self.batches.get(&sequence).filter(|batch| {
                 batch.payload.is_some()
@@ -467,6 +473,12 @@ impl Store {
     pub fn find_acknowledged_tip(&self, id: BatchId) -> Option<BatchId> {
         let sequence = self.lanes.get(&id.source)?.acknowledged_tip;
         (sequence >= id.sequence).then_some(BatchId { sequence, ..id })
+    }
+
+    /// The last acknowledged batch of each lane, if it is open.
+    pub fn iter_open_acknowledged_tips(&self) -> impl Iterator<Item = BatchId> {
+        let lanes = self.lanes.iter().filter(|(_, lane)| lane.acknowledged_tip >= lane.first_open);
+        lanes.map(|(&source, lane)| BatchId { source, sequence: lane.acknowledged_tip })
     }
 
     /// Settles the batches that the final `block` has completed or outlived.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tiercert_types::ValidatorIndex;
 
-use super::recent_delay::MAX_DELAY_US;
+use super::{elasticity::Elasticity, recent_delay::MAX_DELAY_US};
 use crate::{
     message::{Acknowledgement, Sequence},
     overlay::context::Context,
@@ -31,12 +31,16 @@ pub const LIMITED_US: u64 = 1_000_000;
 /// A limited lane's window holds this many full batches, so that acknowledgements return while others are under way. Any
 /// other has one less.
 const BATCH_COUNT: usize = 3;
+/// A small window holds fewer, since on slow links and hosts the messages of a smaller batch cost more than its payload.
+const MIN_BATCH_BYTES: usize = 32_000;
 
 struct SentBatch {
     sequence: Sequence,
     body_bytes: usize,
     /// The window at that time, as far as it was in use.
     used_bytes: usize,
+    /// With this batch.
+    in_flight_bytes: usize,
     sent_at_us: u64,
 }
 
@@ -52,6 +56,7 @@ pub struct Window {
     base_us: Option<u64>,
     /// The target of this lane.
     queueing_us: u64,
+    elasticity: Elasticity,
     limited_until_us: u64,
     released_at_us: Option<u64>,
 }
@@ -66,7 +71,14 @@ fn compute_base_us(acknowledgement: &Acknowledgement, context: &Context) -> u64 
 
 impl Window {
     /// Starts a lane that has been idle at its part of the chain's rate, and higher unless it `is_limited`, since the links are slow or busy.
-    pub fn restart_if_idle(&mut self, chain_bytes_per_second: u64, is_limited: bool, context: &Context) {
+    /// Half of the `offered_bytes`, which proposers have just taken inline, is safe even then.
+    pub fn restart_if_idle(
+        &mut self,
+        chain_bytes_per_second: u64,
+        offered_bytes: usize,
+        is_limited: bool,
+        context: &Context,
+    ) {
         let is_idle = self
             .released_at_us
             .is_none_or(|time_us| time_us + context.timeouts.inclusion_us <= context.now.monotonic_us);
@@ -75,8 +87,13 @@ impl Window {
         }
         let rate_bytes =
             (chain_bytes_per_second * self.get_base_us(context).max(TARGET_QUEUEING_US) / 1_000_000) as usize;
-        let min_bytes = if is_limited { INITIAL_BYTES / 4 } else { INITIAL_BYTES };
-        self.window_bytes = rate_bytes.max(min_bytes) / context.config.topology.region_count;
+        let lane_count = context.config.topology.region_count;
+        let min_bytes = if is_limited {
+            (offered_bytes / 2 * lane_count).clamp(INITIAL_BYTES / 4, INITIAL_BYTES)
+        } else {
+            INITIAL_BYTES
+        };
+        self.window_bytes = rate_bytes.max(min_bytes) / lane_count;
         if is_limited {
             self.limit_lane(context);
         }
@@ -91,12 +108,13 @@ impl Window {
     }
 
     pub fn get_full_batch_bytes(&self, context: &Context) -> usize {
-        self.window_bytes / (BATCH_COUNT - usize::from(!self.is_limited(context)))
+        let max_count = BATCH_COUNT - usize::from(!self.is_limited(context));
+        self.window_bytes / (self.window_bytes / MIN_BATCH_BYTES).clamp(1, max_count)
     }
 
     /// Nothing leaves behind a batch that is far overdue, since the links may have lost their capacity.
     pub fn has_room_for(&self, batch_bytes: usize, context: &Context) -> bool {
-        let max_age_us = self.get_base_us(context) + self.queueing_us + TARGET_QUEUEING_US / 2;
+        let max_age_us = self.get_target_us(context) + TARGET_QUEUEING_US / 2;
         self.sum_in_flight_bytes() + batch_bytes <= self.window_bytes
             && self
                 .get_oldest()
@@ -108,11 +126,13 @@ impl Window {
     }
 
     pub fn record_batch(&mut self, sequence: Sequence, body_bytes: usize, context: &Context) {
-        let used_bytes = self.window_bytes.min(BATCH_COUNT * (self.sum_in_flight_bytes() + body_bytes));
+        let in_flight_bytes = self.sum_in_flight_bytes() + body_bytes;
+        let used_bytes = self.window_bytes.min(BATCH_COUNT * in_flight_bytes);
         self.in_flight.push_back(SentBatch {
             sequence,
             body_bytes,
             used_bytes,
+            in_flight_bytes,
             sent_at_us: context.now.monotonic_us,
         });
     }
@@ -147,8 +167,19 @@ impl Window {
         self.quorum_tip != previous_tip
     }
 
+    /// On busy hosts each hop waits for a core, which no window shortens either.
     fn get_base_us(&self, context: &Context) -> u64 {
-        self.base_us.unwrap_or(2 * context.timeouts.delay_us)
+        self.base_us.unwrap_or(2 * context.timeouts.delay_us) + context.timeouts.get_host_delay_us()
+    }
+
+    /// A delay that no window shortens would close the window if it exceeded the target. So without evidence of a queue, the
+    /// target allows for lost packets and late relays on the longest path.
+    fn get_target_us(&self, context: &Context) -> u64 {
+        let base_us = self.get_base_us(context);
+        match self.elasticity.is_queueing {
+            true => base_us + self.queueing_us,
+            false => base_us.max(2 * context.timeouts.delay_us) + 2 * self.queueing_us,
+        }
     }
 
     fn get_late_us(&self, context: &Context) -> u64 {
@@ -157,11 +188,12 @@ impl Window {
 
     pub fn release_through(&mut self, sequence: Sequence, context: &Context) {
         let (now_us, lane_count) = (context.now.monotonic_us, context.config.topology.region_count);
-        let target_us = self.get_base_us(context) + self.queueing_us;
-        while let Some(SentBatch { sequence, used_bytes, sent_at_us, .. }) =
+        let target_us = self.get_target_us(context);
+        while let Some(SentBatch { sequence, used_bytes, in_flight_bytes, sent_at_us, .. }) =
             self.in_flight.pop_front_if(|batch| batch.sequence <= sequence)
         {
             let round_trip_us = (now_us - sent_at_us).max(1);
+            self.elasticity.record_sample(in_flight_bytes, round_trip_us);
             if round_trip_us > self.get_late_us(context) {
                 self.limit_lane(context);
             }
