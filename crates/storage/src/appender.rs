@@ -49,12 +49,11 @@ fn end_direct_io(file: &NamedFile) -> Result<()> {
 }
 
 impl Appender {
-    fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, bytes: &[u8]) -> Result<Self> {
+    fn new(file: NamedFile, header: SegmentHeader, buffer_offset: usize, buffer: WriteBuffer) -> Self {
         if let Err(cause) = fcntl_setfl(&file.file, OFlags::DIRECT) {
             tracing::debug!("{} does not support direct I/O: {cause}", file.path.display());
         }
-        let buffer = WriteBuffer::new(bytes).add_context(ALLOCATION, &file.path)?;
-        Ok(Self {
+        Self {
             file,
             header,
             frame_count: 0,
@@ -64,12 +63,17 @@ impl Appender {
             synced_offset: 0,
             file_length: 0,
             reserved_offset: 0,
-        })
+        }
     }
 
     /// Begins a segment in the empty `file`. The first frames are its checkpoint.
-    pub fn create(file: NamedFile, header: SegmentHeader) -> Result<Self> {
-        Self::new(file, header, 0, &[0; FIRST_FRAME_OFFSET as usize])
+    ///
+    /// It takes over the memory of a `previous` appender, since the kernel would have to zero new pages.
+    pub fn create(file: NamedFile, header: SegmentHeader, previous: Option<&mut Self>) -> Result<Self> {
+        let buffer = previous.map_or_else(|| WriteBuffer::new(&[]), |previous| previous.buffer.take_memory());
+        let mut buffer = buffer.add_context(ALLOCATION, &file.path)?;
+        buffer.extend_to(FIRST_FRAME_OFFSET as usize).add_context(ALLOCATION, &file.path)?;
+        Ok(Self::new(file, header, 0, buffer))
     }
 
     /// Ends the checkpoint, before which nothing may be flushed.
@@ -85,7 +89,8 @@ impl Appender {
         let offset = scan.synced_offset as usize / PAGE_BYTES * PAGE_BYTES;
         let suffix = file.read_at(offset as u64, scan.end as usize - offset)?;
         file.set_length(scan.end.into())?;
-        let mut appender = Self::new(file, header, offset, &suffix)?;
+        let buffer = WriteBuffer::new(&suffix).add_context(ALLOCATION, &file.path)?;
+        let mut appender = Self::new(file, header, offset, buffer);
         appender.frame_count =
             scan.entries.iter().filter(|(_, extent)| extent.offset > header.checkpoint_end).count();
         appender.sync()?;

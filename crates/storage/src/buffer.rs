@@ -5,7 +5,7 @@ use std::io;
 use memmap2::{Advice, MmapMut};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A larger buffer is released after [`MAX_SMALL_WRITE_COUNT`] writes in a row that did not need it.
+/// A larger buffer is released after [`MAX_SMALL_WRITE_COUNT`] writes in a row that used under a third of it.
 const RETAINED_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// The writes of several views, so that a series of large blocks maps and zeroes the buffer once.
 const MAX_SMALL_WRITE_COUNT: usize = 32;
@@ -30,6 +30,13 @@ impl WriteBuffer {
         let mut memory = map_memory(bytes.len())?;
         memory[..bytes.len()].copy_from_slice(bytes);
         Ok(Self { memory, length: bytes.len(), small_write_count: 0 })
+    }
+
+    /// Moves the content to memory of its own size, and returns the present memory as an empty buffer.
+    pub fn take_memory(&mut self) -> io::Result<Self> {
+        let mut memory = MmapMut::map_anon(self.length.max(1))?;
+        memory[..self.length].copy_from_slice(self.get_bytes());
+        Ok(Self { memory: std::mem::replace(&mut self.memory, memory), length: 0, ..*self })
     }
 
     pub fn get_length(&self) -> usize {
@@ -57,7 +64,8 @@ impl WriteBuffer {
 
     /// Keeps only `range`, and releases the memory that an unusually large write needed.
     pub fn retain_range(&mut self, range: std::ops::Range<usize>) -> io::Result<()> {
-        self.small_write_count = if self.length > RETAINED_BYTES { 0 } else { self.small_write_count + 1 };
+        self.small_write_count =
+            if 3 * self.length >= self.memory.len() { 0 } else { self.small_write_count + 1 };
         self.length = range.len();
         self.memory.copy_within(range, 0);
         if self.memory.len() > RETAINED_BYTES && self.small_write_count > MAX_SMALL_WRITE_COUNT {

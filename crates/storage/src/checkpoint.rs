@@ -72,6 +72,7 @@ impl Checkpoint {
         number: u32,
         previous_length: u64,
         pruned_height: Height,
+        previous_appender: Option<&mut Appender>,
     ) -> Result<Appender> {
         let state = &self.state;
         let header = SegmentHeader {
@@ -89,7 +90,7 @@ impl Checkpoint {
             pruned_height,
             has_voted: self.has_voted,
         };
-        let mut appender = Appender::create(file, header)?;
+        let mut appender = Appender::create(file, header, previous_appender)?;
         appender.push(Entry::Floor(state.floor), &())?;
         if state.is_lost {
             appender.push(Entry::StateLost, &())?;
@@ -129,6 +130,7 @@ impl Checkpoint {
         reader: &Reader,
         identity: Identity,
         number: u32,
+        previous_appender: Option<&mut Appender>,
     ) -> Result<Appender> {
         directory.ensure_attached()?;
         let (recent, previous, pruned_height) = {
@@ -146,7 +148,14 @@ impl Checkpoint {
             }
         };
         let next_file = NamedFile::create(directory.path.join(NEXT_NAME))?;
-        let mut appender = self.write_segment(next_file, identity, number, previous_length, pruned_height)?;
+        let mut appender = self.write_segment(
+            next_file,
+            identity,
+            number,
+            previous_length,
+            pruned_height,
+            previous_appender,
+        )?;
         appender.sync()?;
         if let Some((previous_number, previous_file)) = previous {
             let sealed_name = get_sealed_name(previous_number);

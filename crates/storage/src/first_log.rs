@@ -36,7 +36,7 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>
         Ok(Some(_)) => directory.sync(),
         Ok(None) => {
             let file = NamedFile::create(directory.path.join(INCOMPLETE_NAME))?;
-            Checkpoint::default().write_segment(file, identity, 1, 0, Height::ZERO)?.sync()?;
+            Checkpoint::default().write_segment(file, identity, 1, 0, Height::ZERO, None)?.sync()?;
             directory.rename(INCOMPLETE_NAME, FIRST_NAME)
         }
     }
@@ -49,7 +49,7 @@ pub fn initialize_without_sync(data_directory: &Path, chain_id: Hash, owner: imp
     NamedFile::create(data_directory.join(INDEX_NAME))?;
     let file = NamedFile::create(data_directory.join(FIRST_NAME))?;
     Checkpoint::default()
-        .write_segment(file, Identity { chain_id, owner: owner.into() }, 1, 0, Height::ZERO)
+        .write_segment(file, Identity { chain_id, owner: owner.into() }, 1, 0, Height::ZERO, None)
         .map(drop)
 }
 

@@ -165,7 +165,8 @@ fn recover_active(
     }
     // The damaged segment is not cut: its damage must stay visible until the next one records it.
     open_segment()?.sync()?;
-    let appender = checkpoint.start_segment(directory, &reader, identity, header.number.saturating_add(1))?;
+    let appender =
+        checkpoint.start_segment(directory, &reader, identity, header.number.saturating_add(1), None)?;
     Ok((appender, checkpoint, reader))
 }
 
@@ -202,7 +203,7 @@ fn recover_sealed(directory: &Directory, identity: Identity) -> Result<(Appender
     while number < u32::MAX && directory.contains(&get_sealed_name(number))? {
         number += 1;
     }
-    let appender = checkpoint.start_segment(directory, &reader, identity, number)?;
+    let appender = checkpoint.start_segment(directory, &reader, identity, number, None)?;
     Ok((appender, checkpoint, reader))
 }
 

@@ -277,6 +277,7 @@ impl Writer {
             &self.reader,
             identity,
             number.saturating_add(1),
+            Some(&mut self.appender),
         )?;
         Ok(())
     }
