@@ -65,8 +65,9 @@ impl TransactionIndex {
         entries.sort_by_key(|(key, _)| *key);
         // One group at a time: its table grows at most once, and the cache misses of its insertions overlap.
         for group in entries.chunk_by(|first, second| first.0 == second.0) {
+            let capacity = self.predict_bucket_length(group[0].0, group.len());
             let bucket = self.buckets.entry(group[0].0).or_default();
-            bucket.reserve(group.len());
+            bucket.reserve(capacity.saturating_sub(bucket.len()).max(group.len()));
             bucket.extend(group.iter().map(|(_, id)| (get_prefix(id), block.header.height as ShortHeight)));
         }
         self.slot_times_ms.insert(block.header.get_height(), slot_time_ms);
@@ -78,6 +79,14 @@ impl TransactionIndex {
         while let Some(entry) = self.buckets.first_entry().filter(|entry| *entry.key() < oldest_bucket) {
             entry.remove();
         }
+    }
+
+    /// The bucket with `key` probably gets as many entries as the recent ones, and each growth would move them all. A few
+    /// entries reserve little, so that scattered expiries take no memory.
+    fn predict_bucket_length(&self, key: u64, added_count: usize) -> usize {
+        const MAX_FACTOR: usize = 16;
+        let recent_lengths = self.buckets.range(key.saturating_sub(2)..key).map(|(_, bucket)| bucket.len());
+        recent_lengths.max().unwrap_or(0).min(MAX_FACTOR * added_count)
     }
 
     /// The oldest expiry whose transactions are retained.
