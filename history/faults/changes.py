@@ -16,8 +16,10 @@ CHANGES = (
     (0, 1, ()),
     (1, 1, ("--new-group-key",)),
     (0, 0, ("--refresh-shares",)),
-    (0, 0, ("--set", "redundancy={redundancy}")),
+    (0, 0, ()),
 )
+# The lowest is below the workload's rate, so its epoch is overloaded.
+MAX_TRANSACTION_RATES = (100, 64_000, 64_000)
 
 
 async def run_until_success(node: Node, *arguments: object) -> None:
@@ -54,7 +56,7 @@ async def change_validators(cluster: Cluster, generator: random.Random) -> None:
         cluster.archives[0],
         *("epoch", "propose", "--roster", *entry_paths, "--out", change_path),
         *("--genesis", cluster.genesis_path, "--endpoint", endpoints),
-        *(option.format(redundancy=3 + epoch % 5) for option in options),
+        *("--set", f"max_transactions_per_second={generator.choice(MAX_TRANSACTION_RATES)}", *options),
     )
     for node in generator.sample(cluster.validators, len(cluster.validators) - cluster.fault_bound):
         await run_until_success(node, "epoch", "approve", change_path, "--config", node.config_path)
