@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 import random
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from pathlib import Path
 from signal import SIGKILL
 
 from history.cluster.cluster import Cluster, wait_for_nodes
+from history.cluster.commands import CommandError
 from history.cluster.node import Node
 from history.faults.episodes import cut_links, power_off, record_fault, restore_empty_disk
 from history.record import Json
@@ -68,16 +70,33 @@ async def force_handover(api: Api, generator: random.Random) -> None:
             faults.enter_context(record_fault(cluster, "forced_handover", node))
         await asyncio.gather(*map(restore_victim, victims))
         await asyncio.sleep(HALT_BEFORE_REPORT_S)
-        directory = cluster.scratch_directory / f"forced-{cluster.top_height}"
-        directory.mkdir()
-        reporters = generator.sample(cluster.validators, len(cluster.validators))
-        for node in reporters:
-            await node.run_tiercert(
-                "epoch", "force", "report", "--config", node.config_path, "--out", directory / node.name
-            )
-        statement_path, reports = directory / "statement.json", [directory / node.name for node in reporters]
-        await reporters[0].run_tiercert(
-            "epoch", "force", "propose", *reports, "--config", reporters[0].config_path, "--out", statement_path
+        statement_paths = await propose_statements(cluster, victims[0])
+        # The operators disagree at first, and then all turn to one statement.
+        await asyncio.gather(
+            *(approve_statement(node, generator.choice(statement_paths)) for node in cluster.validators)
         )
-        for node in reporters[cluster.fault_bound :]:
-            await node.run_tiercert("epoch", "force", "approve", statement_path, "--config", node.config_path)
+        await asyncio.sleep(generator.choice((0, 2)))
+        await asyncio.gather(*(approve_statement(node, statement_paths[0]) for node in cluster.validators))
+
+
+async def propose_statements(cluster: Cluster, omitted_node: Node) -> list[Path]:
+    """Returns one statement with every report, and one without that of `omitted_node`."""
+    directory = cluster.scratch_directory / f"forced-{cluster.top_height}"
+    directory.mkdir()
+    for node in cluster.validators:
+        await node.run_tiercert(
+            "epoch", "force", "report", "--config", node.config_path, "--out", directory / node.name
+        )
+    paths = [directory / "complete.json", directory / "partial.json"]
+    for path, excluded_node in zip(paths, (None, omitted_node), strict=True):
+        reports = [directory / node.name for node in cluster.validators if node is not excluded_node]
+        await omitted_node.run_tiercert(
+            "epoch", "force", "propose", *reports, "--config", omitted_node.config_path, "--out", path
+        )
+    return paths
+
+
+async def approve_statement(node: Node, path: Path) -> None:
+    # A validator refuses once t have approved another statement. The next recovery shows whether the epoch has ended.
+    with suppress(CommandError):
+        await node.run_tiercert("epoch", "force", "approve", path, "--config", node.config_path)
