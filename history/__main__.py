@@ -26,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=480, help="no cycle of faults starts after this time")
     parser.add_argument("--validator-count", type=int, default=7, help="in the genesis")
     parser.add_argument("--block-interval-ms", type=int, default=250, help="the time between slots")
+    parser.add_argument("--region-delay-ms", type=int, default=0, help="one way; above 0, all messages use TCP")
     parser.add_argument("--binary-directory", type=Path, default="target/release", help="has both executables")
     parser.add_argument("--check-only", action="store_true", help="check the directory's existing record")
     parser.add_argument("--self-test", action="store_true", help="also show that each check fails on a mutated record")
@@ -45,8 +46,8 @@ def print_summary(analysis: Analysis) -> None:
     epoch_count = len(analysis.verifier.epochs)
     print(f"{len(analysis.blocks)} heights, {len(analysis.positions)} transactions, {epoch_count} epochs")
     print(f"steps: {dict(Counter(step.name.split()[0] for step in record.steps))}")
-    earliest_height = max(exchange.body["earliest_height"] for exchange in analysis.select_exchanges("status"))
-    print(f"the highest earliest_height of any node: {earliest_height}")
+    earliest_heights = (exchange.body["earliest_height"] for exchange in analysis.select_exchanges("status"))
+    print(f"the highest earliest_height of any node: {max(earliest_heights, default=1)}")
 
 
 def run_checks(record: Record) -> bool:
@@ -75,6 +76,7 @@ def main() -> int:
             arguments.duration_s,
             arguments.validator_count,
             arguments.block_interval_ms,
+            arguments.region_delay_ms,
         )
         write_record(asyncio.run(record_history(options)), output_directory / RECORD_NAME)
     record = read_record(output_directory / RECORD_NAME)

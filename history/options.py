@@ -13,6 +13,7 @@ class Options:
     duration_s: int
     validator_count: int
     block_interval_ms: int
+    region_delay_ms: int
 
     @property
     def executable(self) -> Path:

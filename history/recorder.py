@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import time
 
 import aiohttp
 
@@ -64,7 +63,7 @@ async def run_cluster(api: Api, signers: Signers) -> None:
             ),
         ]
         try:
-            await Schedule(api, proxy, [deceived, follower]).run_cycles()
+            await Schedule(api, proxy, [deceived, follower]).run_faults()
         except* (CommandError, StepError):
             print("the run ends early, after a failed step")
         for task in clients:
@@ -75,7 +74,7 @@ async def run_cluster(api: Api, signers: Signers) -> None:
 
 
 async def watch_nodes(api: Api, indexer: Indexer) -> None:
-    """Starts the readers of each new node, and records every exit that no fault has caused."""
+    """Starts the readers of each new node."""
     cluster, watched_count = api.cluster, 0
     async with asyncio.TaskGroup() as tasks:
         while True:
@@ -85,10 +84,6 @@ async def watch_nodes(api: Api, indexer: Indexer) -> None:
                 for level in LEVELS:
                     tasks.create_task(follow_stream(api, node, level))
             watched_count = len(cluster.nodes)
-            for node in cluster.nodes:
-                if node.process and node.process.poll() is not None:
-                    cluster.record_step(f"exit of {node.name}", time.time(), f"status {node.process.returncode}")
-                    node.start_process()
             await asyncio.sleep(0.1)
 
 

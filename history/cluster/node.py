@@ -22,6 +22,7 @@ SHIM_LAYOUT = struct.Struct("qq")
 @dataclass(eq=False)
 class Node:
     name: str
+    index: int
     address: str
     executable: Path
     # The keys, the configuration and the data directory are all on this disk.

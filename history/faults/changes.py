@@ -1,11 +1,8 @@
 """Changes of the validator set, as docs/changes.md describes them."""
 
-import asyncio
 import random
-import time
 
-from history.cluster.cluster import RECOVERY_TIMEOUT_S, Cluster, wait_for_nodes
-from history.cluster.commands import CommandError
+from history.cluster.cluster import Cluster, wait_for_nodes
 from history.cluster.node import Node
 
 MIN_VALIDATOR_COUNT = 4
@@ -20,20 +17,6 @@ CHANGES = (
 )
 # The lowest is below the workload's rate, so its epoch is overloaded.
 MAX_TRANSACTION_RATES = (100, 64_000, 64_000)
-
-
-async def run_until_success(node: Node, *arguments: object) -> None:
-    """Repeats a command, since the node may be down at first."""
-    deadline = time.time() + RECOVERY_TIMEOUT_S
-    while True:
-        try:
-            await node.run_tiercert(*arguments)
-        except CommandError:
-            if time.time() > deadline:
-                raise
-            await asyncio.sleep(1)
-        else:
-            return
 
 
 async def create_joiner(cluster: Cluster) -> Node:
@@ -52,14 +35,14 @@ async def change_validators(cluster: Cluster, generator: random.Random) -> None:
     change_path = cluster.scratch_directory / f"change-{epoch}.json"
     entry_paths = [cluster.get_roster_entry_path(node) for node in roster]
     endpoints = ",".join(node.url for node in cluster.validators)
-    await run_until_success(
+    await cluster.run_until_success(
         cluster.archives[0],
         *("epoch", "propose", "--roster", *entry_paths, "--out", change_path),
         *("--genesis", cluster.genesis_path, "--endpoint", endpoints),
         *("--set", f"max_transactions_per_second={generator.choice(MAX_TRANSACTION_RATES)}", *options),
     )
     for node in generator.sample(cluster.validators, len(cluster.validators) - cluster.fault_bound):
-        await run_until_success(node, "epoch", "approve", change_path, "--config", node.config_path)
+        await cluster.run_until_success(node, "epoch", "approve", change_path, "--config", node.config_path)
     await wait_for_nodes(
         f"epoch {epoch + 1}",
         roster,

@@ -119,14 +119,7 @@ async def restore_empty_disk(cluster: Cluster, node: Node) -> None:
     await node.disk.remount_file_system()
     for name in ("data", "application", "results"):
         shutil.rmtree(node.directory / name)
-    # The manual says to repeat the command after a failure, which other faults can cause.
-    for _ in range(2):
-        try:
-            return await cluster.sync_state(node)
-        except CommandError as error:
-            cluster.record_step(f"repeated sync-state: {error}", time.time())
-            await asyncio.sleep(max(DURATIONS_S))
-    return await cluster.sync_state(node)
+    await cluster.sync_state(node)
 
 
 async def kill_application(cluster: Cluster, node: Node, _generator: random.Random) -> None:

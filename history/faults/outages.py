@@ -1,4 +1,4 @@
-"""Faults beyond the fault bound, each of which has the cluster to itself."""
+"""Faults beyond the fault bound."""
 
 import asyncio
 import itertools
@@ -10,7 +10,7 @@ from signal import SIGKILL
 from history.cluster.cluster import Cluster, wait_for_nodes
 from history.cluster.commands import CommandError
 from history.cluster.node import Node
-from history.faults.episodes import cut_links, power_off, record_fault, restore_empty_disk
+from history.faults.episodes import cut_links, cut_power, power_off, record_fault, restore_empty_disk
 from history.record import Json
 from history.workload.api import Api
 
@@ -29,6 +29,12 @@ async def partition_validators(api: Api, generator: random.Random) -> None:
         links += [(target, source) for source, target in links]
     async with cut_links(cluster, links):
         await asyncio.sleep(PARTITION_DURATION_S)
+
+
+async def cut_all_power(api: Api, generator: random.Random) -> None:
+    """The nodes return at different times."""
+    cluster = api.cluster
+    await asyncio.gather(*(cut_power(cluster, node, random.Random(generator.random())) for node in cluster.nodes))
 
 
 def find_last_saved_finality(cluster: Cluster) -> Json:

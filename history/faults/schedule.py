@@ -12,12 +12,14 @@ from history.cluster.node import Node
 from history.faults.changes import change_validators
 from history.faults.episodes import EPISODES, Episode, replace_disk
 from history.faults.liar import Liar
-from history.faults.outages import audit_disks, force_handover, partition_validators
+from history.faults.outages import audit_disks, cut_all_power, force_handover, partition_validators
 from history.workload.api import Api
 
 OUTAGES = (audit_disks, partition_validators, audit_disks, force_handover)
 # Long enough that the checks of progress and of accepted transactions apply to every node.
 QUIET_PERIOD_S = 8
+# Of a power cut of all nodes during a change.
+BLACKOUT_PROBABILITY = 0.4
 
 
 class Schedule:
@@ -38,6 +40,20 @@ class Schedule:
     async def wait_for_recovery(self) -> None:
         await self.run_step("recovery", self.cluster.wait_until_ready(self.cluster.nodes))
 
+    async def run_faults(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            supervision = tasks.create_task(self.run_step("supervision", self.fail_on_exit()))
+            await self.run_cycles()
+            supervision.cancel()
+
+    async def fail_on_exit(self) -> None:
+        """Raises once a process ends that no fault has stopped."""
+        while True:
+            for node in self.cluster.nodes:
+                if node.process and node.process.poll() is not None:
+                    raise StepError(f"{node.name} exited with status {node.process.returncode}")
+            await asyncio.sleep(0.1)
+
     async def run_cycles(self) -> None:
         """Each cycle has a change under faults, more faults, and an outage."""
         options = self.cluster.options
@@ -48,6 +64,10 @@ class Schedule:
             async with asyncio.TaskGroup() as tasks:
                 change = change_validators(self.cluster, options.create_random(f"change {index}"))
                 tasks.create_task(self.run_step("change", change))
+                if generator.random() < BLACKOUT_PROBABILITY:
+                    await asyncio.sleep(generator.uniform(0, 8))
+                    await self.run_step("cut_all_power", cut_all_power(self.api, generator))
+                    await self.wait_for_recovery()
                 for _ in range(2):
                     await self.run_overlapping_faults(generator)
             await self.wait_for_recovery()
