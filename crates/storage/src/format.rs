@@ -4,6 +4,11 @@
 //! A segment is two copies of its [`SegmentHeader`], then frames. A frame is a [`FrameHeader`] of
 //! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
 //! two sectors. Everything that safety depends on is in frame headers, never in payloads.
+//!
+//! Integers are little-endian, and checksums are CRC-32. That of a frame header is seeded with the segment's salt and the
+//! frame's offset, so transactions cannot imitate one. A frame counts as torn only if no later frame shows that it was
+//! synced, and its end marker is zero, its payload has gained at least two zero words, or its payload is damaged and no
+//! frame follows. A flipped bit therefore never cuts off a vote.
 
 use std::{io, path::Path};
 

@@ -1,7 +1,7 @@
 //! The durable log of a validator: its votes, its blocks and their certificates.
 //!
 //! [`open`] yields one [`Writer`], a clonable [`Reader`] of final blocks, and the state to restart from.
-//! All calls block. `docs/storage.md` describes the format and the fault model.
+//! All calls block. `docs/storage.md` describes the files and the fault model.
 
 #![deny(unsafe_code)]
 

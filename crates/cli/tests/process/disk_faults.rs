@@ -1,4 +1,4 @@
-//! Damaged logs and failed writes. `docs/storage.md` describes the frames that these tests edit.
+//! Damaged logs and failed writes. `crates/storage/src/format.rs` describes the frames that these tests edit.
 
 use std::{
     fs::{self, File},
