@@ -203,16 +203,15 @@ impl Ledger {
             base.height + 1
         );
 
-        // The signatures take most of the time, and do not depend on the order.
         let payloads = Vec::from_iter(request.txs.iter().map(|payload| &payload[..]));
-        let transfers = self.signatures.verify_payloads(&payloads, &chain_id, false);
-        let tx_results = overlay
-            .load_transfers(transfers)
-            .into_iter()
-            .map(|transfer| overlay.apply_transfer(&transfer?))
-            .map(build_result)
-            .collect();
-        let state = overlay.build_state();
+        // Within the thread pool, the parallel steps follow each other without waking this thread between them.
+        let (tx_results, state) = rayon::scope(|_| {
+            // The signatures take most of the time, and do not depend on the order.
+            let transfers =
+                overlay.load_transfers(self.signatures.verify_payloads(&payloads, &chain_id, false));
+            let outcomes = transfers.into_iter().map(|transfer| overlay.apply_transfer(&transfer?));
+            (outcomes.map(build_result).collect(), overlay.build_state())
+        });
         let app_hash = state.compute_app_hash().0.to_vec().into();
         uncommitted.block = Some((state, overlay.changes));
         Ok(abci::ResponseFinalizeBlock { tx_results, app_hash, ..Default::default() })

@@ -12,8 +12,9 @@ use crate::transfer::{Rejection, Transfer};
 
 /// Four seconds at 25,000 transfers a second, in 4 MB.
 const GENERATION_SIZE: usize = 100_000;
-/// The signatures in one equation, and the unit of a thread's work: about 1.5 ms. Longer batches gain little.
-const BATCH_LENGTH: usize = 64;
+/// The signatures in one equation, and the unit of a thread's work: about 1 ms. With longer batches, a block of 500
+/// gives each of 8 threads only one, and waits twice as long if the node occupies a core.
+const BATCH_LENGTH: usize = 32;
 
 #[derive(Default)]
 struct Generations {

@@ -9,8 +9,8 @@ use crate::{
     tree::{Accounts, Tree, TreeProof},
 };
 
-/// In a tree of a million accounts, the lookups of this many transfers take about 1 ms.
-const MIN_LOOKUPS_PER_THREAD: usize = 128;
+/// In a tree of a million accounts, the lookups of this many transfers take about 0.3 ms.
+const MIN_LOOKUPS_PER_THREAD: usize = 48;
 
 /// The state after the block at `height`. A clone shares the tree.
 #[derive(Clone)]

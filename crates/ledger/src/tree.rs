@@ -13,8 +13,8 @@ use tiercert_types::Hash;
 use crate::transfer::{Account, AccountKey};
 
 const PATH_BITS: usize = 256;
-/// Fewer changes take a few milliseconds, which is not worth waking another thread.
-const MIN_PARALLEL_CHANGES: usize = 400;
+/// Fewer changes take under a millisecond, which is not worth waking another thread.
+const MIN_PARALLEL_CHANGES: usize = 100;
 
 pub(crate) type Accounts = HashMap<AccountKey, Account>;
 
