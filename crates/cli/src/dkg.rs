@@ -116,6 +116,9 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
     let (mut is_approved, mut progress, mut exit_at) = (false, String::new(), None::<Instant>);
     // The operators that are down and have not attested. They cannot complete the ceremony.
     let mut absent_indices = Vec::new();
+    // The operators that have not been seen to vote with the new keys.
+    let (mut awaited_indices, mut had_quorum) =
+        (Vec::from_iter(0..setup.genesis.validators.len() as u32), false);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if let Some(exit_status) = process.0.try_wait()? {
@@ -123,8 +126,11 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
         }
         let Ok(status) = endpoints.get_status().await.map(|served| served.value) else { continue };
         if status.epoch > 0 {
-            let is_complete = status.state == State::Ready
-                && status.down_validators.iter().all(|index| absent_indices.contains(index));
+            awaited_indices.retain(|index| status.down_validators.contains(index));
+            // More than f operators leave only after they have seen the same, or have had their timeout.
+            had_quorum |= status.quorum_margin > Some(0);
+            let is_complete = awaited_indices.iter().all(|index| absent_indices.contains(index))
+                || (had_quorum && status.quorum_margin < Some(0));
             let latest = Instant::now() + if is_complete { MIN_SERVING_TIME } else { MAX_SERVING_TIME };
             if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now() {
                 return setup.read_result()?.context("the node has not stored the result of the ceremony");

@@ -14,7 +14,7 @@ use tiercert_types::{
 use crate::{
     Error, GENESIS_FILE, Result, RosterEntry,
     file::{PUBLIC_MODE, check_absent, create_file, create_unsynced_files, encode_json, write_with_one_sync},
-    genesis::{check_genesis, check_possession, check_public_keys},
+    genesis::{check_genesis, check_possession, check_public_keys, list_possession_claims},
     keys::{ShareFile, disable_core_dumps, encode_secret},
     spelling::{check_address_spellings, check_new_address, check_region_spellings},
 };
@@ -41,7 +41,7 @@ pub fn create_genesis(
 ) -> Result<(Genesis, Vec<ShareSecret>)> {
     assert!(seed.is_none() || settings.development, "a seeded dealing requires a development genesis");
     let mut genesis = draft_genesis(&roster, settings)?;
-    check_signatures(&roster).map_err(Error::Invalid)?;
+    check_possession(&genesis).and_then(|()| check_signatures(&roster)).map_err(Error::Invalid)?;
     disable_core_dumps();
     let dealing = match seed {
         Some(seed) => deal_from_seed(roster.len(), genesis.share_width, seed),
@@ -52,7 +52,7 @@ pub fn create_genesis(
 }
 
 /// Returns the checked genesis without its threshold keys and its chain id. It does not verify the entries'
-/// signatures.
+/// proofs and signatures.
 pub(crate) fn draft_genesis(roster: &[RosterEntry], settings: ChainSettings) -> Result<Genesis> {
     let ChainSettings {
         genesis_time_ms,
@@ -91,7 +91,7 @@ pub(crate) fn draft_genesis(roster: &[RosterEntry], settings: ChainSettings) -> 
     };
     check_genesis(&genesis)
         .and_then(|()| check_spellings(&genesis.validators))
-        .and_then(|()| check_possession(&genesis))
+        .and_then(|()| list_possession_claims(&genesis).map(drop))
         .and_then(|()| check_public_keys(&genesis))
         .map_err(Error::Invalid)?;
     Ok(genesis)

@@ -6,7 +6,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
 use tiercert_crypto::{find_invalid_keys, verify_possession};
 use tiercert_types::{
-    Genesis, GenesisCoverage, GenesisValidator, TransportKey, get_threshold,
+    Genesis, GenesisCoverage, GenesisValidator, PublicKey, Signature, TransportKey, get_threshold,
     rules::{
         Check, check_location, check_parameters, check_range, check_region_count, check_retention,
         check_set_size, check_unique,
@@ -80,12 +80,17 @@ pub(crate) fn check_chain_id(genesis: &Genesis) -> Check {
 
 /// Verifies every proof of possession. It takes about 1 ms of CPU time per validator.
 pub(crate) fn check_possession(genesis: &Genesis) -> Check {
+    verify_possession(&list_possession_claims(genesis)?).map_err(|error| error.to_string())
+}
+
+pub(crate) fn list_possession_claims(
+    genesis: &Genesis,
+) -> std::result::Result<Vec<(PublicKey, Signature)>, String> {
     let get_claim = |validator: &GenesisValidator| match validator.proof_of_possession {
         Some(proof) => Ok((validator.vote_key, proof)),
         None => Err(format!("validator {} has no proof_of_possession", validator.index)),
     };
-    let claims = genesis.validators.iter().map(get_claim).collect::<std::result::Result<Vec<_>, _>>()?;
-    verify_possession(&claims).map_err(|error| error.to_string())
+    genesis.validators.iter().map(get_claim).collect()
 }
 
 /// Checks that each transport key and share key is a point of prime order, as every generated key is.

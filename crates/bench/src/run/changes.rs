@@ -9,7 +9,7 @@ use anyhow::Context as _;
 use tiercert_client::{Client, Options, Served};
 use tiercert_config::{NodeConfig, NodeKeys};
 use tiercert_devnet::Layout;
-use tiercert_dkg::{Approval, ApprovedChange, CeremonyStatus, Change};
+use tiercert_dkg::{Approval, ApprovedChange, CeremonyStatus, Change, ChangeStatus};
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, Finality, Level};
 use tokio::{runtime::Runtime, task::JoinHandle, time::sleep};
@@ -21,6 +21,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const LOG_INTERVAL_S: f64 = 10.0;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers between two blocks of a ceremony.
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -133,10 +134,13 @@ impl Operator {
             if self.context.host == 0
                 && let Ok(status) = self.client.get_endpoints().get_change_status::<CeremonyStatus>().await
                 && let Some(change) = status.value.change
-                && logged_step.replace(change.step) != logged_step
+                && let time_s = convert_to_seconds(self.context.get_time_us())
+                && logged_step.replace((change.step, (time_s / LOG_INTERVAL_S) as i64)) != logged_step
             {
-                let time_s = convert_to_seconds(self.context.get_time_us());
-                tracing::info!("{time_s:.1} s: the change is at the step {:?}", change.step);
+                let ChangeStatus { step, missing_count, .. } = change;
+                tracing::info!(
+                    "{time_s:.1} s: the change is at the step {step:?}, and lacks {missing_count} messages"
+                );
             }
             sleep(POLL_INTERVAL).await;
         }

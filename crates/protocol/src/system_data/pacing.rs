@@ -7,11 +7,11 @@ use crate::{chain::Chain, overlay::context::Context};
 
 /// The most system data for each millisecond of the block interval. It travels with the proposal, and so delays the
 /// finality of the transactions beside it. This is about the least with which 500 validators double in 2 minutes.
-const MAX_BYTES_PER_MS: usize = 900;
+const MAX_BYTES_PER_MS: usize = 1000;
 /// The limit after a block without transactions, as on the setup chain of `dkg`.
 const MAX_IDLE_BYTES_PER_MS: usize = 2500;
 /// Above 100, the blocks stay full although some dealers or forwarders send nothing.
-const OFFERED_PERCENT: usize = 150;
+const OFFERED_PERCENT: usize = 200;
 const MIN_FRAGMENT_TIMEOUT_BLOCK_COUNT: usize = 24;
 
 /// Returns the most system data in a block of at most `block_limit` bytes.
@@ -65,7 +65,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn proposer_is_offered_one_to_two_blocks_of_fragments_and_each_dealer_has_its_turns() {
+    fn proposer_is_offered_about_two_blocks_of_fragments_and_each_dealer_has_its_turns() {
         for (limit, dealer_count) in
             [(450_000, 1), (450_000, 49), (250_000, 49), (1_250_000, 74), (450_000, 8)]
         {
@@ -74,7 +74,7 @@ mod tests {
             for view in views.clone() {
                 let count: usize = ranks.clone().map(|rank| pace.get_offer_count(rank, view)).sum();
                 assert!(
-                    (limit..2 * limit).contains(&(count * FRAGMENT_BYTES)),
+                    (3 * limit / 2..5 * limit / 2).contains(&(count * FRAGMENT_BYTES)),
                     "{limit}, {dealer_count}: {count}"
                 );
             }

@@ -106,7 +106,7 @@ fn ceremony_misses_no_slot_and_repeats_no_chunk() -> TestResult {
 }
 
 #[test]
-fn dealings_take_at_most_450_kb_of_a_block_beside_transactions() -> TestResult {
+fn dealings_take_at_most_500_kb_of_a_block_beside_transactions() -> TestResult {
     let mut run = Run::start(200)?;
     while run.get_step() != Some(Step::Attest) {
         for process in 0..OLD_COUNT {
@@ -118,7 +118,7 @@ fn dealings_take_at_most_450_kb_of_a_block_beside_transactions() -> TestResult {
         assert!(run.cluster.blocks.len() < 50);
     }
     let sizes = Vec::from_iter(run.cluster.blocks.iter().map(|(_, system_data)| system_data.len()));
-    assert!((400_000..=450_000).contains(sizes.iter().max().unwrap()), "{sizes:?}");
+    assert!((450_000..=500_000).contains(sizes.iter().max().unwrap()), "{sizes:?}");
     println!("{sizes:?}");
     run.simulation.finish()
 }

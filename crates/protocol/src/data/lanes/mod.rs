@@ -64,8 +64,9 @@ const INITIAL_INLINE_BYTES: usize = 100 << 10;
 /// That size stays within these bounds. It has the least while a lane is limited, since the block queues behind batches.
 const MIN_INLINE_BYTES: usize = 8 << 10;
 const MAX_INLINE_BYTES: usize = 512 << 10;
-/// The stripes of a block with system data arrive within this time.
-const SYSTEM_SPREAD_US: u64 = 120_000;
+/// The stripes of a block with system data arrive within this time. It binds only on slow links: busy hosts alone spread
+/// a small block over 120 ms, and `system_data::pacing` bounds the delay on fast ones.
+const SYSTEM_SPREAD_US: u64 = 480_000;
 
 pub struct Lanes {
     pub intake: Intake,
