@@ -14,6 +14,9 @@ use crate::{
     overlay::{backoff::Backoff, outbox::Outbox},
 };
 
+/// No member of a host waits for more of its repairers before it requests a missed batch from another host.
+const LAST_HOST_RANK: u64 = 3;
+
 /// The sizes of the latest bodies, and the times over which their stripes arrived.
 #[derive(Default)]
 pub struct SpreadHistory(VecDeque<(u64, u64)>);
@@ -187,7 +190,7 @@ impl Pulls {
         self.is_overdue = is_immediate
             || (is_urgent && outbox.timers.poll(urgent_us))
             || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
-        if !self.is_overdue {
+        if !self.is_overdue || !self.poll_host_turn(cell_rank, tree, outbox) {
             return;
         }
         let local = self.request_stripes(true, (held, missing), tree, outbox);
@@ -213,6 +216,24 @@ impl Pulls {
         }
     }
 
+    /// Whether no relay has delivered any part of a batch, so that the whole host probably lacks it.
+    fn is_missed_by_host(&self, tree: &Tree) -> bool {
+        tree.batch_id.is_some()
+            && self.arrivals_us.is_empty()
+            && !tree.proposal.layout.is_copied()
+            && tree.shares_host(tree.context.config.index)
+            && !tree.context.is_host_silent()
+    }
+
+    /// Whether a request may leave. The repairers of a host fetch a missed batch one after another, so that it crosses the
+    /// link of that host about once.
+    fn poll_host_turn(&self, cell_rank: Option<u64>, tree: &Tree, outbox: &mut Outbox) -> bool {
+        let rank = cell_rank.unwrap_or(LAST_HOST_RANK).min(LAST_HOST_RANK);
+        !self.is_missed_by_host(tree)
+            || self.sources.iter().any(|source| tree.shares_host(source.peer))
+            || outbox.timers.poll(self.started_at_us + rank * tree.context.timeouts.pull_us)
+    }
+
     /// Uses the sources of this region if `is_local`, and otherwise the others. Returns what is requested from them.
     fn request_stripes(
         &mut self,
@@ -224,6 +245,7 @@ impl Pulls {
         let (context, timeouts) = (tree.context, &tree.context.timeouts);
         let timeout_us =
             2 * (timeouts.local_us + self.get_spread_us() + if is_local { 0 } else { timeouts.delay_us });
+        let prefers_host = self.is_missed_by_host(tree);
         let backoff = &mut self.answer_backoffs[usize::from(is_local)];
         let mut sources =
             Vec::from_iter(self.sources.iter_mut().filter(|source| source.is_local == is_local));
@@ -244,6 +266,7 @@ impl Pulls {
             let Source { peer, timeout_count, .. } = *source;
             (
                 timeout_count,
+                prefers_host && !tree.shares_host(peer),
                 !tree.is_expected_source(peer, index),
                 context.failures.is_avoided(peer),
                 peer == proposer,
