@@ -189,6 +189,11 @@ impl Drain {
         }
     }
 
+    /// Notes a step of a survey from a peer.
+    pub fn record_survey(&mut self, context: &Context) {
+        self.objections.surveyed_at_us = Some(context.now.monotonic_us);
+    }
+
     pub fn handle_missing_surveys(&mut self, sender: ValidatorIndex) {
         self.quorum.record_unreliable_peer(sender);
     }
@@ -273,7 +278,7 @@ impl Drain {
         self.proven_view.record_value(view.0, now_us);
         self.saved_height.record_value(chain.get_highest_saved().0, now_us);
         let Some(phase) = self.phase else {
-            return self.objections.poll(service.ready_until_us, !service.voters.is_empty(), outbox);
+            return self.objections.poll(service.ready_until_us, context.timeouts.survey_period_us, outbox);
         };
         if matches!(phase, Phase::Trial { .. } | Phase::Finishing { .. }) {
             self.pull_certificates(chain, context, outbox);

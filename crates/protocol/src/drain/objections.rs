@@ -18,11 +18,15 @@ use crate::{message::Message, overlay::outbox::Outbox};
 /// A validator objects to a trial that is announced this long after it was last ready, since an earlier
 /// trial may have caused that. One that has failed for longer depends on no draining peer.
 const MAX_FAILURE_AGE_US: u64 = 20_000_000;
+/// A validator reports that no survey reaches it after this many periods. Cut links often hide a few.
+const MISSED_PERIOD_COUNT: u64 = 5;
 
 #[derive(Default)]
 pub struct Objections {
     /// The peers that have announced a trial, with the monotonic times of that and of its latest end.
     trials: BTreeMap<ValidatorIndex, Range<u64>>,
+    /// The monotonic time of the last step of a survey from a peer, or else of the first poll.
+    pub surveyed_at_us: Option<u64>,
     /// Those that have been told that no survey reaches this validator.
     warned_peers: BTreeSet<ValidatorIndex>,
     /// The monotonic time at which the last readiness of this validator ends or ended.
@@ -35,13 +39,15 @@ impl Objections {
         self.warned_peers.remove(&peer);
     }
 
-    pub fn poll(&mut self, ready_until_us: u64, has_survey_result: bool, outbox: &mut Outbox) {
+    pub fn poll(&mut self, ready_until_us: u64, survey_period_us: u64, outbox: &mut Outbox) {
         let now_us = outbox.timers.now.monotonic_us;
         if now_us < ready_until_us {
             self.ready_until_us = Some(ready_until_us);
         }
         self.trials.retain(|_, period_us| now_us < period_us.end);
-        if !has_survey_result && self.ready_until_us.is_some() && !self.trials.is_empty() {
+        if now_us >= *self.surveyed_at_us.get_or_insert(now_us) + MISSED_PERIOD_COUNT * survey_period_us
+            && !self.trials.is_empty()
+        {
             let peers = self.trials.keys().copied().filter(|&peer| self.warned_peers.insert(peer));
             outbox.send(peers, Message::MissingSurveys);
         }

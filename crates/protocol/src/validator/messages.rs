@@ -66,6 +66,9 @@ impl Validator {
     fn handle_message(&mut self, sender: ValidatorIndex, message: VerifiedMessage) {
         if sender != self.config.index {
             self.drain.inform_peer(sender, &mut self.outbox);
+            if let Message::Survey { .. } = message {
+                self.drain.record_survey(&self.context);
+            }
             if self.outbox.is_silent && is_relay_request(&message) {
                 return;
             }

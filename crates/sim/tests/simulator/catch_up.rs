@@ -19,6 +19,7 @@ use crate::{
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 const PAYLOAD_BYTES: usize = 20_000;
 const LINK_BYTES_PER_SECOND: u64 = 6_000_000;
+/// A run ends one second after its limit, so only `FINAL_LAG` bounds a known miss.
 const CATCH_UP_TIME: &str = "time to catch up (s)";
 const FINAL_LAG: &str = "heights behind at the end";
 const QUEUE_POLICY: ExcessPolicy = ExcessPolicy::Queue(Duration::from_millis(50));
@@ -345,7 +346,7 @@ fn region_catches_up_at_the_peak_load_despite_packet_loss() {
 #[test]
 #[should_panic(expected = "misses in")]
 fn region_catches_up_at_the_peak_load_with_udp_blocked() {
-    bound_known_misses(&[(CATCH_UP_TIME, 21), (FINAL_LAG, 70)], || {
+    bound_known_misses(&[(CATCH_UP_TIME, u64::MAX), (FINAL_LAG, 70)], || {
         check_catch_up_on_links((1000, 0.001, false), 2_600_000, 20)
     });
 }
@@ -354,7 +355,7 @@ fn region_catches_up_at_the_peak_load_with_udp_blocked() {
 #[test]
 #[should_panic(expected = "misses in")]
 fn region_catches_up_at_the_ordinary_load_with_udp_blocked_and_heavy_loss() {
-    bound_known_misses(&[(CATCH_UP_TIME, 121), (FINAL_LAG, 180)], || {
+    bound_known_misses(&[(CATCH_UP_TIME, u64::MAX), (FINAL_LAG, 180)], || {
         check_catch_up_on_links((1000, 0.02, false), 250_000, 120)
     });
 }

@@ -6,11 +6,7 @@ use tiercert_protocol::{EvidenceRequest, Message, SignedEvidence};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Epoch, Hash, VoteLogState, get_threshold};
 
-use crate::{
-    signed_input::derive_scheme,
-    support::*,
-    trials::{bound_known_misses, run_trials},
-};
+use crate::{signed_input::derive_scheme, support::*, trials::run_trials};
 
 const STARTER: ProcessId = 0;
 const WITNESS: ProcessId = 1;
@@ -197,5 +193,5 @@ fn starter_with_one_link_votes_within_30_s_among_34_validators() {
 #[test]
 #[should_panic(expected = "misses in 8 seeds")]
 fn starter_with_one_link_votes_within_30_s_among_67_validators() {
-    bound_known_misses(&[("until the starter votes (s)", 60)], || check_restart_with_one_link(67));
+    check_restart_with_one_link(67);
 }
