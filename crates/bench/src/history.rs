@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tiercert_client::Height;
 use tiercert_report::results::{Build, EmulatorSummary, Hardware, Startup, UnexpectedExit};
 use tiercert_types::{
-    Epoch, EpochProof, Finality, Genesis, Hash, Level, PublicKey, Slot,
+    ApplicationStatus, Epoch, EpochProof, Finality, Genesis, Hash, Level, PublicKey, Slot,
     development::{BlockTrace, RoleAssignment, Statistics},
 };
 
@@ -180,6 +180,11 @@ pub enum Event {
         time_us: i64,
         disk_bytes: u64,
         rss_bytes: u64,
+    },
+    /// The application of a node that runs at the end. The node has compared its state with each certified `app_hash`.
+    Application {
+        node: u32,
+        status: ApplicationStatus,
     },
     /// A block on this host's longest disk, or on another one if that has pruned it.
     StoredBlock(Height, Hash),

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use tiercert_report::results::UnexpectedExit;
-use tiercert_types::Level;
+use tiercert_types::{ApplicationState, Level};
 
 use super::{
     answers::{get_staleness_limit_us, is_level_bounded},
@@ -31,6 +31,20 @@ pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
         let Event::Exit(exit) = event else { continue };
         let UnexpectedExit { validator, time_s, status, .. } = &**exit;
         if let Some(message) = describe_crash(*validator, status, &format!("{time_s:.3} s")) {
+            violations.add("availability", message);
+        }
+    }
+}
+
+pub(super) fn check_applications(recording: &Recording, violations: &mut Violations) {
+    for (_, event) in recording.iter_events() {
+        if let Event::Application { node, status } = event
+            && status.state == ApplicationState::Diverged
+        {
+            let message = format!(
+                "the application of node {node} differs from a certified result, at app_height {}",
+                status.app_height
+            );
             violations.add("availability", message);
         }
     }

@@ -68,6 +68,7 @@ pub fn check_promises(recording: &Recording) -> Vec<Violation> {
         (transactions::check_positions, recording),
         (acceptances::check_acceptances, timed),
         (availability::check_exits, recording),
+        (availability::check_applications, recording),
         (availability::check_progress, timed),
     ];
     let violations = checks.iter().flat_map(|(check, recording)| {

@@ -92,6 +92,7 @@ fn run_timeline(
     }
     timeline.supervise_validators()?;
     timeline.collect_traces(true);
+    timeline.record_applications();
     timeline.wait_for_audits()?;
     report_progress(context, &observers);
     context.recorder.record(Event::Subscribers(Box::new(subscribers.get_record())));

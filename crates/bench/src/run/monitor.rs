@@ -1,9 +1,9 @@
-//! Polls the targets of a fault that has ended until they have caught up.
+//! Polls the targets of a fault that has ended until they have caught up, and the applications at the end.
 
 use std::{sync::Arc, time::Duration};
 
 use tiercert_client::{Client, Options};
-use tiercert_types::{Genesis, Level, Parameters};
+use tiercert_types::{ApplicationState, ApplicationStatus, Genesis, Level, Parameters};
 use tokio::{
     runtime::Runtime,
     task::{JoinHandle, JoinSet},
@@ -56,9 +56,25 @@ impl Monitor {
         }));
     }
 
+    pub fn record_applications(&self, nodes: &[u32]) {
+        let record_application = async |&node: &u32| {
+            if let Some(status) =
+                fetch_application(&self.context.select_endpoints(&self.client, &[node])).await
+            {
+                self.context.recorder.record(Event::Application { node, status });
+            }
+        };
+        let nodes = nodes.iter().filter(|_| self.context.genesis.application.is_some());
+        self.runtime.block_on(futures::future::join_all(nodes.map(record_application)));
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.catch_ups.iter().all(JoinHandle::is_finished)
     }
+}
+
+async fn fetch_application(client: &Client) -> Option<ApplicationStatus> {
+    client.get_endpoints().get_endpoint_status(0).await.ok()?.application
 }
 
 fn compute_max_tip_age_us(genesis: &Genesis) -> i64 {
@@ -70,7 +86,9 @@ fn compute_max_tip_age_us(genesis: &Genesis) -> i64 {
 async fn wait_until_at_tip(context: Arc<Context>, validator: u32, client: Client, end_us: i64) -> i64 {
     let max_age_us = compute_max_tip_age_us(&context.genesis);
     while !context.membership.lock().has_left(validator) {
-        if let Ok(latest) = client.get_latest_finality(Level::Full).await {
+        let is_executing = context.genesis.application.is_none()
+            || fetch_application(&client).await.is_some_and(|status| status.state == ApplicationState::Ready);
+        if is_executing && let Ok(latest) = client.get_latest_finality(Level::Full).await {
             let time_us = context.get_time_us();
             if context.get_slot_time_us(latest.value.header.slot) >= end_us.max(time_us - max_age_us) {
                 return time_us;

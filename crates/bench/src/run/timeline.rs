@@ -214,6 +214,10 @@ impl<'a> Timeline<'a> {
         }
     }
 
+    pub fn record_applications(&self) {
+        self.monitor.record_applications(&self.validators.list_responsive());
+    }
+
     /// Records the new traces that are complete or too old to become so, or with `is_last` all new ones.
     pub fn collect_traces(&mut self, is_last: bool) {
         let traced: Vec<u32> = self.traced_heights.keys().copied().collect();

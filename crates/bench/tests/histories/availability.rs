@@ -1,7 +1,7 @@
 //! Exits, halts and the catch-up rate.
 
 use tiercert_bench::history::Event;
-use tiercert_types::Level;
+use tiercert_types::{ApplicationState, ApplicationStatus, Level};
 
 use crate::support::{Run, SLOT_US};
 
@@ -24,6 +24,20 @@ fn kill_that_no_fault_caused_is_a_violation_and_a_requested_shutdown_is_not() {
     assert_eq!((summary.unexpected_exits.len(), summary.violations), (3, vec![]));
     run.add_exit(9);
     run.assert_violation("availability", "validator 2 was killed without an injected fault");
+}
+
+#[test]
+fn diverged_application_is_a_violation_and_a_replaying_one_is_not() {
+    let mut run = Run::new();
+    let status =
+        ApplicationStatus { state: ApplicationState::Replaying, app_height: 3, certified_app_height: 9 };
+    run.add_event(Event::Application { node: 1, status });
+    assert_eq!(run.summarize().violations, []);
+    run.add_event(Event::Application {
+        node: 2,
+        status: ApplicationStatus { state: ApplicationState::Diverged, ..status },
+    });
+    run.assert_violation("availability", "the application of node 2 differs");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::{fs, path::Path, process::Command};
 use tiercert_bench::history::{Event, History};
 use tiercert_devnet::PortRange;
 use tiercert_report::results::Summary;
+use tiercert_types::ApplicationState;
 
 use crate::support::{ClusterSlot, EXECUTABLE, Workspace, wait_for};
 
@@ -105,6 +106,25 @@ fn every_ledger_transfer_gets_a_proof_of_success_through_a_follower() {
         .spawn(&format!("bench run scenario.toml --out random {arguments}"))
         .assert_exit(1, "limit is missed");
     assert_eq!(read_summary(&workspace, "random").executions.unwrap().succeeded, 0);
+}
+
+#[test]
+fn every_ledger_has_the_certified_balances_after_faults_under_load() {
+    let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
+    write_ledger_scenario(&workspace);
+    let faults = "[{kind='wipe_disk',target.count=1,at_s=1,duration_s=1},{kind='kill',target.count=4,at_s=6,duration_s=1}]";
+    // The kill loses accepted transfers, whose senders wait until the deadline.
+    let options =
+        "--set load.kind=ledger_transfers --set followers=1 --set duration_s=10 --set deadline_ms=10000";
+    workspace.run(&format!("bench run scenario.toml --out out {options} --set faults={faults}"));
+    let executions = read_summary(&workspace, "out").executions.unwrap();
+    assert!(executions.succeeded > 0 && executions.failed == 0, "{executions:?}");
+    let events = History::read(&workspace.get_path("out/history-0-0.jsonl.gz")).unwrap().events;
+    let states = events.iter().filter_map(|event| match event {
+        Event::Application { status, .. } => Some(status.state),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(states), [ApplicationState::Ready; 5]);
 }
 
 #[test]
