@@ -21,8 +21,8 @@ succeeded for a validator without which no result could be certified.
 - **The margin has a third kind of voter's fact.** Withholding `Fact::Voter` was simpler, but the voters also decide who counts as isolated, and so who
   gets roles. A dead application would then have reached finality.
 - **The ledger declares 512 pending checks in Info.** A default above 10 disconnects tower-abci's example, and an option would leave the ledger slow.
-- **The results log left the data directory.** An empty data directory beside an intact application lost the results for good. Fetching them from peers
-  would also cover a lost `results_dir`, and is not built: a replay recomputes them.
+- **The results log left the data directory.** An empty data directory beside an intact application lost the results for good. Nodes now also
+  [fetch lost results](lost-results.md).
 
 ## What the checks found
 
@@ -40,6 +40,11 @@ scenarios of `scenarios/faults` ran with 13 validators, 3 followers and 200 tran
 With ten ledgers and their validators on one saturated machine, the median full certificate took 339 to 351 ms, against 228 to 230 without an application.
 Each ledger spread a block of 500 transfers over 32 threads. With `RAYON_NUM_THREADS=2` it took 242, and at a low priority 245. With at least 100 signatures
 or 400 accounts for each task it took 182 to 271, against 192 to 219. The p99 is still 11 to 45 ms higher, and no idle machine has measured it.
+
+On two busy cores, the test of the time limit saw no refusal. The first guess, that its sequential submissions were too slow, was only one cause. With
+batches, 4 of 4 runs beside six busy loops still failed, with blocks such as 15, 225, 15 and 140, 15, 145. Two defects fit that: the protocol thread saw only the
+latest cost, which the next empty block could replace, and one slow empty block raised the limit, whose target was twice that block's time. With every cost
+reported and the least of 8 overheads, 4 of 4 runs passed. The two fixes were not measured separately.
 
 ## Failures of other projects
 
