@@ -83,6 +83,7 @@ Bugs:
 - [execution-votes](execution-votes.md)
 - [application-limits](application-limits.md): gas, execution time and `drain`
 - [example-ledger](example-ledger.md)
+- [lost-results](lost-results.md): fetching them from other nodes
 - [followers](followers.md)
 
 ## Block dissemination and network
