@@ -11,6 +11,10 @@ use crate::{
     ledger::{Ledger, require_stored},
 };
 
+/// At each this many blocks, a search has the disk read this far ahead. It would otherwise wait for each block in turn.
+const PREFETCH_BLOCK_COUNT: u64 = 8;
+const PREFETCH_BYTES: u64 = 4 << 20;
+
 pub(crate) struct Search {
     ledger: Arc<Ledger>,
     jobs: JobQueue,
@@ -43,6 +47,9 @@ impl Search {
             for height in first_height.iter_through(last_height).take(slot_count as usize) {
                 if weak_request.strong_count() == 0 {
                     return Err(ErrorCode::Timeout.with_message("the search was cancelled"));
+                }
+                if height.distance_from(first_height) % PREFETCH_BLOCK_COUNT == 0 {
+                    ledger.reader.prefetch_after(height, PREFETCH_BYTES);
                 }
                 let is_found = match ledger.load_header(height) {
                     Ok(header) if ledger.genesis.get_slot_time_ms(header.slot) > expires_at_ms => break,

@@ -66,6 +66,15 @@ impl NamedFile {
         let _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 
+    /// Starts to read `length` bytes from `offset` into the page cache. It is only a hint.
+    pub fn prefetch_range(&self, offset: u64, length: u64) {
+        // The kernel shortens a hint to the device's limit on a read, which is at least this.
+        const HINT_BYTES: u64 = 128 << 10;
+        for offset in (offset..offset + length).step_by(HINT_BYTES as usize) {
+            let _ = fadvise(&self.file, offset, NonZeroU64::new(HINT_BYTES), Advice::WillNeed);
+        }
+    }
+
     /// Makes the next reads come from the disk. It is only a hint.
     pub fn evict_cache(&self) {
         let _ = fadvise(&self.file, 0, None, Advice::DontNeed);

@@ -194,6 +194,15 @@ impl Reader {
         self.find_segment(block.segment).ok()??.read_at(body_offset + range.start as u64, range.len()).ok()
     }
 
+    /// Starts to read the `length` bytes that follow `height` in its segment, which hold the next blocks.
+    pub fn prefetch_after(&self, height: Height, length: u64) {
+        if let Ok(Some(extent)) = self.find_extent(height)
+            && let Ok(Some(file)) = self.find_segment(extent.segment)
+        {
+            file.prefetch_range(extent.offset.into(), length);
+        }
+    }
+
     /// Verifies about `max_bytes` from `from_height` on, and adds what fails to the damaged heights.
     ///
     /// Returns the height to continue from, which is above the tip once the pass is complete.
@@ -263,12 +272,17 @@ impl Reader {
         Ok(bytes)
     }
 
-    fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
+    /// Returns that of the `Final` payload.
+    fn find_extent(&self, height: Height) -> Result<Option<Extent>> {
         let recent = match self.0.catalog.lock() {
             catalog if height == Height::ZERO || height > catalog.tip_height => return Ok(None),
             catalog => ensure_retained(&catalog, height).map(|()| catalog.recent.get(&height).copied())?,
         };
-        let extent = recent.map_or_else(|| self.0.index.read_extent(height), Ok)?;
+        recent.map_or_else(|| self.0.index.read_extent(height), Ok).map(Some)
+    }
+
+    fn read_final_payload(&self, height: Height) -> Result<Option<FinalPayload>> {
+        let Some(extent) = self.find_extent(height)? else { return Ok(None) };
         let payload =
             self.read_value::<FinalPayload>(extent)?.filter(|payload| payload.header.get_height() == height);
         payload.map(Some).ok_or(Error::Damaged { height })
