@@ -497,7 +497,7 @@ impl Validator {
         }
         self.check_own_vote(certificate);
         if sender != self.config.index {
-            self.fetcher.record_source(sender);
+            self.fetcher.record_source(sender, &statement, &self.context);
         }
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
             self.readiness.record_proof(&self.context);

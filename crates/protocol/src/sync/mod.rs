@@ -8,7 +8,7 @@ mod repair;
 mod stripe_pause;
 mod transfers;
 
-use tiercert_types::{Hash, Height, ValidatorIndex};
+use tiercert_types::{Hash, Height, Statement, ValidatorIndex};
 
 use self::{
     history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair,
@@ -32,9 +32,12 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// Notes that `peer` supplied a new certificate.
-    pub fn record_source(&mut self, peer: ValidatorIndex) {
+    /// Notes that `peer` supplied a new certificate for `statement`.
+    pub fn record_source(&mut self, peer: ValidatorIndex, statement: &Statement, context: &Context) {
         self.pending.source = Some(peer);
+        if let Some(view) = statement.get_view().filter(|_| !context.config.is_region_member(peer)) {
+            self.pending.remote_source = Some((view, peer));
+        }
     }
 
     /// Whether the stored block at `height` is worth verifying.

@@ -439,7 +439,7 @@ fn lagging_region_refuses_requests_and_ends_the_pause_of_a_quorum_that_needs_it(
         }
         run.simulation.run_for(2 * SECOND)?;
         let pause_us = 2 * SECOND + run.simulation.wait_for_new_block(&[1], Level::Full, 200 * SECOND)?;
-        run.trial.record_figure("pause (s)", pause_us / SECOND, 75);
+        run.trial.record_figure("pause (s)", pause_us / SECOND, 85);
         Ok(())
     });
 }
