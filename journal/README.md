@@ -133,6 +133,7 @@ Bugs:
 ## Catch-up
 
 - [catch-up](catch-up.md)
+- [catch-up-under-lanes](catch-up-under-lanes.md): a validator that lags pauses its stripes
 - [catch-up-hedging](catch-up-hedging.md): a slow answer against a lost request
 
 Bugs:
@@ -443,6 +444,7 @@ Bugs:
 ## Tests and independent checks
 
 - [simulator-coverage](simulator-coverage.md)
+- [large-set-rules-in-small-seeds](large-set-rules-in-small-seeds.md)
 - [simulated-hosts](simulated-hosts.md)
 - [model-searches](model-searches.md): the results of 0.2.0
 - [fuzzing](fuzzing.md)

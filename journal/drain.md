@@ -48,12 +48,25 @@ So drains exposed faults of the overlay, by leaving so few validators that every
 Objecting 625 ms before a refusal, as the draining validator does, was tried. Peers on slow links are often that close, so 0 of 7 drained beside a slow region of two, and 4 of 6 beside a slow path.
 An announcement to all validators would cost n handshakes for each drain. A peer that depends on the validator sends it messages, so only those get one.
 
+## A quorum that needs a validator without proofs
+
+Of 7 validators, two drained while a third got votes, but no prepare proofs and no surveys. As an aggregator it forms most proofs itself, and proposals carry the others. Finality stalled once
+another region formed the proof just before its turn. The trial's 40 views need not include that order. Every message of a survey carries the latest certificates, so the stall needs both losses.
+
+| Rule | Result |
+|---|---|
+| t others must answer a survey during the trial | Almost no drain succeeded: a silent validator of a small region gets no results |
+| t signers of the trial must be in the results since the drain began | Harmless drains failed beside a slow path, and with 30% of the links cut |
+| A peer reports that it has had no result for three periods, and does not count | Likewise with 30% cut |
+| It reports that no message of any survey has reached it for five periods | Kept. The second drain fails in 8 of 8 seeds, and no refusal follows |
+
+After a failed trial of the only bridge of a slow path, 2 of 9 seeds refused for 3.4 and 3.5 s. A region had the last proof from the bridge, but asked only its own members for the next proposal.
+It now also asks the sender of that proof, and the worst of 8 seeds is 2.0 s. Keeping the detour of the stripes changed nothing.
+
 ## What remains
 
-- Of 7 validators, two drain while a third gets votes but no prepare proofs. As an aggregator it forms most proofs itself, and proposals carry the others. Finality stalls once another region
-  forms the proof just before its turn, since that region then sends no sum. The trial's 40 views need not include that order, and it is the same without the stop. Every answer to its requests is a proof,
-  so no change of the overlay helps: it is a third faulty validator where f is 2. Service returns with its links.
 - With no links within the hosts of 130 validators, most trials fail, because the draining validator itself comes close to refusing.
+- A loss of surveys that begins in the last five periods of a trial goes unnoticed.
 - A peer that has no link to the draining validator cannot object. No test has shown harm to one.
 
 ## The attempt at the margin's three cases of delay
