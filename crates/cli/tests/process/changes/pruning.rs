@@ -224,8 +224,11 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
 
     let proof_path = format!("blocks/{payment_height}/transactions/{id}");
     let resent = (String::from("transactions?wait=full"), Some(&payment));
-    let paths = ["blocks/1", "finality/1", "finality/stream?from_height=1", &proof_path];
-    for (path, body) in paths.into_iter().map(|path| (path.into(), None)).chain([resent]) {
+    let lookup_path = format!("transactions/{id}?expires_at_ms={}", payment["expires_at_ms"]);
+    let paths = ["blocks/1", "blocks?from_height=1", "finality/1", "finality/stream?from_height=1"];
+    for (path, body) in
+        paths.into_iter().chain([&*proof_path, &lookup_path]).map(|path| (path.into(), None)).chain([resent])
+    {
         let (code, body) = send_request(&format!("{}/v1/{path}", chain.get_url(1)), body);
         assert_eq!((code, body["error"]["code"].as_str()), (410, Some("pruned")), "{path}: {body}");
         assert!(body["error"]["earliest_height"].as_u64() >= Some(first_height));
@@ -345,15 +348,19 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     });
     chain.change_members(&[1, 2, 3, 4], "");
 
-    // Without any snapshot, the application would need the blocks that this node has skipped.
+    // Without any snapshot, the application would need every block, which only an empty data directory can get.
     chain.kill_nodes(&[1]);
     fs::remove_dir_all(chain.get_path(1, "application")).unwrap();
-    let source = serve_false_answers(chain.get_url(2), "/v1/snapshots", |list| *list = b"[]".to_vec());
+    let source = serve_false_answers(chain.get_url(ARCHIVE), "/v1/snapshots", |list| *list = b"[]".to_vec());
     chain.edit_file(1, "config.toml", |text| text.replace(&chain.get_url(ARCHIVE), &source));
     chain
         .workspace
         .spawn("sync-state --config node-1/config.toml")
         .assert_exit(1, "needs the blocks from height 1 on");
+    fs::remove_dir_all(chain.get_path(1, "data")).unwrap();
+    let summary: Value =
+        serde_json::from_str(&chain.workspace.run("sync-state --json --config node-1/config.toml")).unwrap();
+    assert!(summary["earliest_height"] == 1 && summary["app_height"].is_null(), "{summary}");
 
     // Blocks and results now need both nodes that have skipped the history, and one of them has restarted since.
     chain.kill_nodes(&[4]);
