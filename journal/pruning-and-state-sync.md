@@ -25,5 +25,23 @@ the oldest needed block, and leaves no damage. The same race remains for its fir
 **Tests.** The index of transactions needs three minutes of blocks, which is too long for a test. So the bound is computed from slot times,
 and the tests restart their nodes with clocks ten minutes later.
 
-**Open.** A validator whose copy of the ceremony is damaged keeps casting store votes until the daily check has replaced it.
-Nothing here is measured under load.
+## What a review found
+
+| Defect | Fix |
+|---|---|
+| Store votes continued with a damaged copy of a ceremony, or a damaged epoch | One flag suspends them. A pruned log starts with it set, until the copies are checked, so it needs no file of its own |
+| Storage forgot a damaged height when it pruned it, but the protocol did not. No peer had it, so store votes stopped until a restart | The protocol gets the earliest height. It also no longer announces pruned heights to peers that catch up |
+| A validator that does not prune could never repair a block that its peers had pruned | It asks its upstreams and archives when the repair makes no progress. Exempting old damage was rejected: such a block may belong to the ceremony |
+| A node from `sync-state` without `archives` never checked its copies | The thread runs for every pruned log |
+| An endpoint could name a later first height for the ceremony. The validator then had no share, and repeating the command kept that checkpoint | A fetched ceremony is replayed, and must yield the next epoch |
+| `sync-state` succeeded although the application needed blocks that the log had skipped | It fails, and names the heights |
+| An archive lost its mark with its disk, and `sync-state` then gave it only the recent blocks | The mark is also in the configuration |
+| One archive under two URLs counted as two | The status has a random id. It is that of the process, since one in the directory would be copied with a backup |
+
+Pins for readers were never used, and are deleted. A read that races with pruning gets `pruned`.
+
+An assertion `earliest_height < app_height` had been removed after a failure under load. It was indeed wrong, since only an executed block adds to `app_height`.
+The intended property is back: the log begins below the block of the snapshot.
+
+**Power cuts.** The first tests stopped the log at each sync, and kept all unsynced writes. `power_cuts.rs` now lists every combination of synced and unsynced names and contents.
+It found no defect. Nor did 30 kills in `scenarios/faults/kill-while-pruning.toml`, on a saturated machine.

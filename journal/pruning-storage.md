@@ -26,4 +26,4 @@ Each segment's frame headers are also checked for a retained block just before i
 
 The floor file keeps its 53 bytes, by shortening the chain id to 8. It is written in place, and a power cut could separate a new length from the new bytes.
 
-**Tests.** `epochs.rs` and `pruning.rs` in `crates/storage/tests/log` stop the log at each sync in turn. They do not drop unsynced writes, except that they undo deletions.
+**Tests.** `epochs.rs` and `pruning.rs` in `crates/storage/tests/log` stop the log at each sync in turn. One test also drops unsynced writes and renames.
