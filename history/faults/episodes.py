@@ -107,7 +107,7 @@ async def power_off(node: Node) -> None:
 
 
 async def replace_disk(cluster: Cluster, node: Node, generator: random.Random) -> None:
-    """Keeps the keys and the configuration, and starts from a snapshot."""
+    """Keeps the keys and the configuration, and runs `sync-state`."""
     await node.stop_process(SIGKILL)
     with record_fault(cluster, "disk_loss", node):
         await wait_for_duration(generator)
@@ -166,6 +166,7 @@ EPISODES: tuple[Episode, ...] = (
     pause_node,
     cut_power,
     cut_power,
+    replace_disk,
     replace_disk,
     kill_application,
     pause_application,

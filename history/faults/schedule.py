@@ -89,7 +89,7 @@ class Schedule:
             for node in validators + generator.sample(followers, 2):
                 episode = generator.choice(EPISODES)
                 is_unsuited = episode.__name__ == "drain_node" and node in followers
-                if is_unsuited or (episode is replace_disk and (has_disk_loss or node in cluster.archives)):
+                if is_unsuited or (episode is replace_disk and has_disk_loss):
                     episode = EPISODES[0]
                 has_disk_loss |= episode is replace_disk
                 tasks.create_task(self.run_episode(episode, node, random.Random(generator.random())))
