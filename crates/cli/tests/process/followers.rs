@@ -45,7 +45,7 @@ fn follower_of_a_follower_serves_clients_fails_over_and_refuses_without_a_quorum
     let status = wait_for_status(api_url, |status| status.state == State::Ready);
     assert_eq!((status.role, status.voting, status.quorum_margin), (Role::Follower, false, None));
     assert!(cluster.workspace.run(&format!("status --endpoint {api_url}")).contains("  follower  "));
-    cluster.workspace.spawn("drain --config second/config.toml").assert_exit(1, "is a follower");
+    assert!(cluster.workspace.run("drain --config second/config.toml").contains("is a follower"));
 
     cluster.processes.pause(&[0]);
     wait_for("a failover", || fetch_metric(&first.api_url, "tiercert_upstream_current{upstream=\"1\"}"));
