@@ -127,6 +127,22 @@ fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
     });
 }
 
+/// Random delays spread the stripes of a block as busy hosts do, and as slow links would.
+#[test]
+fn ordinary_load_of_a_large_set_needs_no_batch_on_busy_hosts() {
+    run_trials(1, |trial| {
+        let mut run = Run::start(trial, build_config(100, &[]), None)?;
+        let conditions = &mut run.simulation.network.conditions;
+        (conditions.hold_probability, conditions.max_hold_us) = (1.0, 100 * MILLISECOND);
+        let stripes = record_messages(&mut run.simulation, |_, message| {
+            matches!(message, Message::Lane(LaneMessage::Stripes(_))).then_some(())
+        });
+        run.apply_load(&[Sender::new(0..100, 250_000, SMALL_BYTES)], 6)?;
+        run.trial.record_figure("messages with stripes of batches", stripes.borrow().len() as u64, 0);
+        run.finish_without_refusal(3000)
+    });
+}
+
 /// Each duplicate, and each transaction that a new source gets again, is a gap in a cut.
 #[test]
 fn duplicates_and_new_sources_delay_no_lane() -> TestResult {

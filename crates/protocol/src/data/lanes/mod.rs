@@ -43,7 +43,7 @@ use self::{
     offers::Offers,
     publisher::{INFORMED_VIEW_COUNT, Publisher},
     selection::{BlockLimits, Candidate, Feed, PendingIds, select_transactions},
-    source::{InlineLimits, Source},
+    source::{InlineLimits, MAX_INLINE_LOAD_BYTES, Source},
     store::{Lane, Store},
     sync_rate::SyncRate,
 };
@@ -137,7 +137,8 @@ impl Lanes {
 
     fn get_max_inline_bytes(&self, context: &Context) -> usize {
         let body_bytes = if self.store.has_limited_lane(context) { 0 } else { self.prompt_body_bytes };
-        body_bytes.clamp(MIN_INLINE_BYTES, MAX_INLINE_BYTES).min(context.config.parameters.max_block_bytes)
+        let min_bytes = if self.source.prefers_offers { MAX_INLINE_LOAD_BYTES } else { MIN_INLINE_BYTES };
+        body_bytes.clamp(min_bytes, MAX_INLINE_BYTES).min(context.config.parameters.max_block_bytes)
     }
 
     /// The most system data in one block. It travels with the proposal, so it shares the links with a limited lane.

@@ -18,12 +18,12 @@ use crate::{
     data::{recent_bytes::RecentBytes, sources::is_source},
     execution::Work,
     message::LaneEntry,
-    overlay::{context::Context, outbox::Outbox},
+    overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
 };
 
 /// The highest load of one slot that blocks carry inline: 2,000 transactions a second by default. That adds under 15 ms
 /// to a round on links of 1 Gbit/s, and saves a tree of stripes for each batch.
-const MAX_INLINE_LOAD_BYTES: usize = 256 << 10;
+pub const MAX_INLINE_LOAD_BYTES: usize = 256 << 10;
 /// The load of the chain is the mean of this many slots.
 const LOAD_SLOT_COUNT: u64 = 8;
 /// The block interval up to which each proposer gets more repeated transactions than new ones.
@@ -64,6 +64,9 @@ pub struct Source {
     /// Those of this lane in the last slot, and those of the latest blocks.
     received_bytes: RecentBytes,
     chain_bytes: RecentBytes,
+    /// Whether the latest blocks of a large set had a small load. Its batches would then cost the processors more than they
+    /// save the links, and on busy hosts their own late acknowledgements would keep the lanes limited.
+    pub prefers_offers: bool,
     /// The monotonic time by which `ordered` leaves in a batch, and the view for which it does.
     closing: Option<(u64, View)>,
     /// The last view that got such a batch, and the last that gets no further one.
@@ -90,6 +93,7 @@ impl Source {
             next_number,
             received_bytes,
             chain_bytes,
+            prefers_offers: false,
             closing,
             closing_view,
             closed_view,
@@ -104,6 +108,8 @@ impl Source {
     /// Removes the offered entries that are final or expired, after a final block of `body_bytes` at `slot_time_ms`.
     pub fn record_final(&mut self, body_bytes: usize, slot_time_ms: u64, chain: &Chain, context: &Context) {
         self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
+        self.prefers_offers = context.config.validator_count >= LARGE_SET_SIZE
+            && self.is_chain_load_below(MAX_INLINE_LOAD_BYTES, context);
         if self.is_offering && !self.ordered.is_empty() {
             let index = chain.read_transaction_index();
             self.retain_entries(|OrderedEntry { entry: LaneEntry { transaction, .. }, .. }| {
@@ -111,6 +117,11 @@ impl Source {
                     && index.get_height(&transaction.compute_id(), transaction.expires_at_ms).is_none()
             });
         }
+    }
+
+    /// Leaves a quarter of `max_bytes` for the variation between slots.
+    fn is_chain_load_below(&mut self, max_bytes: usize, context: &Context) -> bool {
+        self.chain_bytes.sum_bytes(context) / LOAD_SLOT_COUNT as usize <= max_bytes * 3 / 4
     }
 
     fn retain_entries(&mut self, is_kept: impl Fn(&OrderedEntry) -> bool) {
@@ -161,9 +172,9 @@ impl Source {
         let max_load_bytes = limits.max_bytes.min(MAX_INLINE_LOAD_BYTES);
         let fits_bytes = backlog_bytes <= max_backlog_bytes
             && self.received_bytes.sum_bytes(context) <= max_load_bytes
-            && self.chain_bytes.sum_bytes(context) / LOAD_SLOT_COUNT as usize <= max_load_bytes * 3 / 4
-            && !store.has_limited_lane(context)
-            && !self.publisher.window.is_limited(context);
+            && self.is_chain_load_below(max_load_bytes, context)
+            && (self.prefers_offers
+                || !(store.has_limited_lane(context) || self.publisher.window.is_limited(context)));
         // The entry validators see a backlog of work only in batches.
         let compute_work = || self.ordered_work + open_lane.map_or_else(Work::default, Lane::sum_open_work);
         fits_bytes
