@@ -12,7 +12,7 @@ Whoever ran `genesis` could forge full certificates. The ceremony needs an order
 | How operators agree on the roster and options | Comparing files by hand | They determine the setup chain's keys and so its id. The handshake refuses any other |
 | Who signs the genesis | A further round of signatures | Nobody separately. The genesis is a function of that id and of the last block, which t vote keys signed, and each operator computes it |
 | The genesis time | A required option | By default the slot of the last block, which is the same for all |
-| When a node may stop | The others may still need its blocks | 2 s after all vote in epoch 1, or 20 s after its own entry |
+| When a node may stop | The others may still need its blocks | 2 s after it has seen each attester vote in epoch 1, or more than f leave. At most 20 s after its own entry |
 
 ## A second run
 
@@ -28,7 +28,10 @@ A mandatory unique label would be simpler, but nothing detects a reused one. A t
 ## Measured
 
 40 operators on one loaded machine, one of them absent, at width 1, one run: the ceremony was ready after 13 s, and the command ended after 37 s. All 39 wrote the same genesis.
-1,000 operators were not measured.
+
+`bench dkg scenarios/dkg.toml` at 240bcec8, on 24 machines of 8 cores, one run: 980 of 1,000 operators took 133 s, against a goal of 120. On one host, the check of the roster
+took 38 s, the start and the approvals 22, the dealings 38, the attestations 12 and the end 23. The check is 3.6 CPU seconds, which about 41 operators on each host repeat.
+It verified each proof of possession twice, and the end waited for its timeout of 20 s. Both have changed since.
 
 ## Open
 

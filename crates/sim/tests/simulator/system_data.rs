@@ -105,21 +105,29 @@ fn ceremony_misses_no_slot_and_repeats_no_chunk() -> TestResult {
     run.simulation.finish()
 }
 
+/// The batches are much smaller than the blocks, and must not bound their size.
 #[test]
-fn dealings_take_at_most_500_kb_of_a_block_beside_transactions() -> TestResult {
+fn dealings_take_about_500_kb_of_a_block_beside_transactions() -> TestResult {
+    [100, 10_000].into_iter().try_for_each(check_block_sizes)
+}
+
+fn check_block_sizes(payload_bytes: usize) -> TestResult {
     let mut run = Run::start(200)?;
     while run.get_step() != Some(Step::Attest) {
         for process in 0..OLD_COUNT {
-            let transaction = run.simulation.create_transaction(100, 60_000);
+            let transaction = run.simulation.create_transaction(payload_bytes, 60_000);
             assert_eq!(run.simulation.submit(process, &transaction), Some(Ok(())));
             run.simulation.run_for(20 * MILLISECOND)?;
         }
         run.apply_next_block()?;
-        assert!(run.cluster.blocks.len() < 50);
+        assert!(run.cluster.blocks.len() < 100);
     }
     let sizes = Vec::from_iter(run.cluster.blocks.iter().map(|(_, system_data)| system_data.len()));
-    assert!((450_000..=500_000).contains(sizes.iter().max().unwrap()), "{sizes:?}");
     println!("{sizes:?}");
+    assert!(
+        sizes.iter().all(|&size| size <= 500_000)
+            && sizes.iter().filter(|&&size| size >= 450_000).count() >= 5
+    );
     run.simulation.finish()
 }
 

@@ -64,9 +64,10 @@ const INITIAL_INLINE_BYTES: usize = 100 << 10;
 /// That size stays within these bounds. It has the least while a lane is limited, since the block queues behind batches.
 const MIN_INLINE_BYTES: usize = 8 << 10;
 const MAX_INLINE_BYTES: usize = 512 << 10;
-/// The stripes of a block with system data arrive within this time. It binds only on slow links: busy hosts alone spread
-/// a small block over 120 ms, and `system_data::pacing` bounds the delay on fast ones.
-const SYSTEM_SPREAD_US: u64 = 480_000;
+/// The system data of a block is at most this many bodies of that spread. Most measured bodies are small batches, which
+/// show only a lower bound of the rate. So this binds only on slow links, and `system_data::pacing` on the others.
+const SYSTEM_BODY_COUNT: usize = 5;
+const SYSTEM_SPREAD_US: u64 = 100_000;
 
 pub struct Lanes {
     pub intake: Intake,
@@ -145,7 +146,7 @@ impl Lanes {
     pub fn get_max_system_bytes(&self, proposals: &Proposals, context: &Context) -> usize {
         let spread_us = SYSTEM_SPREAD_US >> u32::from(self.store.has_limited_lane(context));
         let body_bytes = proposals.get_spreads().find_body_bytes(spread_us, INITIAL_INLINE_BYTES);
-        body_bytes.min(context.config.parameters.max_block_bytes)
+        (SYSTEM_BODY_COUNT * body_bytes).min(context.config.parameters.max_block_bytes)
     }
 
     /// What the lane of this validator's source holds and no final block has.
