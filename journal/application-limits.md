@@ -44,7 +44,7 @@ or 400 accounts for each task it took 182 to 271, against 192 to 219. The p99 is
 On two busy cores, the test of the time limit saw no refusal. The first guess, that its sequential submissions were too slow, was only one cause. With
 batches, 4 of 4 runs beside six busy loops still failed, with blocks such as 15, 225, 15 and 140, 15, 145. Two defects fit that: the protocol thread saw only the
 latest cost, which the next empty block could replace, and one slow empty block raised the limit, whose target was twice that block's time. With every cost
-reported and the least of 8 overheads, 4 of 4 runs passed. The two fixes were not measured separately.
+reported and the least of 8 overheads, 4 of 4 runs passed. That limited an application whose empty blocks had just become slow, in the simulator, so it is now 3. The two fixes were not measured separately.
 
 ## Failures of other projects
 

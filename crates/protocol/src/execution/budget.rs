@@ -10,8 +10,9 @@ use crate::interface::ExecutionCost;
 const EXECUTION_PERCENT: u64 = 80;
 /// Submissions are refused while this many full blocks wait. The latest two are usually ordered, and not yet final.
 const BACKLOG_BLOCK_COUNT: u64 = 5;
-/// The overhead is the least of this many samples, because a stall of the disk can slow several blocks in a row.
-const OVERHEAD_SAMPLE_COUNT: usize = 8;
+/// The overhead is the least of this many samples, because a stall of the disk can slow two blocks in a row. With more, an
+/// application that has just become slow would keep its old overhead under load, which has no empty blocks.
+const OVERHEAD_SAMPLE_COUNT: usize = 3;
 
 /// What a group of transactions takes of a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,7 +103,7 @@ mod tests {
         };
         record_blocks(1, 0, 5);
         assert_eq!(record_blocks(2, 100, 1000), 40);
-        record_blocks(3, 0, 2000);
+        record_blocks(2, 0, 2000);
         assert_eq!(record_blocks(1, 40, 400), 40);
         record_blocks(OVERHEAD_SAMPLE_COUNT, 0, 2000);
         assert_eq!(record_blocks(1, 40, 2400), 66);
