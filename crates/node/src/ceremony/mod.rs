@@ -96,6 +96,8 @@ impl CeremonyThread {
     pub fn wait_for_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
         self.files.read_share(info).or_else(|| {
             let mut state = self.mailbox.state.lock();
+            // The cause may have been repaired since, so only the thread's next attempt counts.
+            state.is_failing = false;
             self.mailbox
                 .changed
                 .wait_while(&mut state, |state| state.derived_epoch < Some(info.epoch) && !state.is_failing);

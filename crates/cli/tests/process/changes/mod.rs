@@ -320,6 +320,10 @@ fn damaged_starts_of_an_earlier_and_the_present_epoch_are_fetched_from_peers() {
         let path = chain.get_path(3, &format!("data/{epoch:010}.epoch"));
         let content = fs::read(&path).unwrap();
         fs::write(&path, &content[..content.len() / 2]).unwrap();
+        if epoch == 2 {
+            // The share can be derived only after the repair.
+            chain.run_program("find node-3/data -name *.share -delete");
+        }
         chain.spawn_nodes(&[3]);
         // The certificates of a peer's copy may have other signers.
         wait_for("the repair", || fs::read(&path).ok().filter(|repaired| repaired.len() == content.len()));
