@@ -76,3 +76,15 @@ Writing the hex without serde, and CRC-32 in place of SHA-256 for the parts, rem
 Next would be to trust the checksums of storage without hashing, and a binary form.
 
 The outcome search, `watch` and the bridge still request single blocks. Their failover rests on the time of one block's download.
+
+## Ranges in binary, and proofs from the disk
+
+Verified ranges reached 1,190 to 1,340 blocks a second, against a goal of 2,000. The server and the client worked in turn. A profile showed that the server
+spent about half of its time hashing stored blocks that have a checksum already, and that the client spent more on JSON than on hashes.
+Without that hashing, and with a binary format, it is 2,200 to 2,680 in alternating runs. The hashing alone took unverified JSON from 1,340 to 1,470 up to 1,520 to 1,660.
+That figure includes the benchmark's scan of the text, and is not profiled. A faster JSON parser was rejected on paper: 2,000 blocks a second are 4.3 Gbit/s of JSON.
+
+From the disk, an old proof took a median of 65 to 71 ms and at most 111 ms, on a machine with a load average above 100. The search reads up to 33 MB, and waited for each block.
+Reading 4 MiB ahead made that 31 to 34 ms and at most 70 ms there, and at most 41 ms on an idle machine. Ten times the load needs ten times the bytes, so it would take an index of ids.
+
+`outcome` still proves an absence with up to 16 concurrent requests for single blocks. It must work with released nodes, and reads at most 125 s of blocks.

@@ -342,10 +342,16 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     chain.wait_until_ready(4, Role::Follower);
     // The joiner has never executed the block that created the account.
     chain.assert_genesis_balance(4);
-    let results_url = format!("{}/v1/blocks/{}/results", chain.get_url(4), execution["height"]);
-    wait_for("results that precede the snapshot", || {
-        (send_request(&results_url, None).0 == 200).then_some(())
-    });
+    for height in [earliest_height + 1, execution["height"].as_u64().unwrap()] {
+        let [own_url, archive_url] =
+            [4, ARCHIVE].map(|node| format!("{}/v1/blocks/{height}/results", chain.get_url(node)));
+        // A block that is not executed has no results on any node.
+        let expected_code = send_request(&archive_url, None).0;
+        wait_for("results that precede the snapshot", || {
+            (send_request(&own_url, None).0 == expected_code).then_some(())
+        });
+        assert!(expected_code == 200 || height == earliest_height + 1);
+    }
     chain.change_members(&[1, 2, 3, 4], "");
 
     // Without any snapshot, the application would need every block, which only an empty data directory can get.
