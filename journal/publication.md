@@ -20,6 +20,7 @@ So the curve has no point at 250 or 750. The repeats are the last parts, so a pu
 - The backlog is a `serial` run of `zaredo.toml`. It thereby extends the serial curve, and its cure is a run that the curve needs anyway.
 - Bad shares run at 0 and 2%. At 10%, `naive_retry` with 96 validators on a saturated machine had full certificates 18.7 s late. That mode is judged
   for halts, so a baseline could have decided the verdict.
+- The doubling runs at share width 1, and the page says so. At width 6 its dealings have 339 MB, and the goal for the change is 8 minutes. That run is the optional part `wide-doubling`.
 - The run with 250 ms blocks has 240 rounds. With 300 it would count as evidence, and replace the curve as setup 1 if hosts of the long runs were saturated.
 
 ## Marks, and what counts

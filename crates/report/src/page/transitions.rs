@@ -58,7 +58,7 @@ pub fn describe_changes(run: &Summary) -> Option<String> {
             )
         }
     };
-    Some(format!("{outcome} {}", describe_rounds(run)))
+    Some(format!("{outcome} {} Share width: {}.", describe_rounds(run), run.share_width))
 }
 
 fn describe_rounds(run: &Summary) -> String {
@@ -82,7 +82,8 @@ pub fn render_changes(run: &Summary) -> Markup {
         p.conclusion { (conclusion) }
         p {
             "A change lasts from the submission of its approvals to the first block of its epoch. Meanwhile the "
-            "validators deal the new set's key shares, and go on finalizing blocks. " (describe_transactions(run))
+            "validators deal the new set's key shares, and go on finalizing blocks. That data grows with the share "
+            "width. " (describe_transactions(run))
         }
         (render_phases(run, &list_phases(run), "during a change"))
         (render_table(&["Epoch", "Validators", "First height", "Approvals at", "Activation"], epoch_rows))

@@ -63,6 +63,7 @@ fn doubling_shows_its_three_phases_and_reaches_the_first_screen() {
     let report = Report::build(&runs);
     for expected_text in [
         "#changes\">500 validators became 1,000 on the running chain, in 20.5 s. Slowest round: 560 ms",
+        "0 of 100 rounds. Share width: 4.</a>",
         "epoch 0, 500 validators</th><td>20</td><td>0</td><td>0</td><td>400 ms",
         "change to epoch 1</th><td>41</td><td>0</td><td>0</td><td>540 ms",
         "epoch 1, 1,000 validators</th><td>39</td><td>0</td><td>0</td><td>450 ms",
