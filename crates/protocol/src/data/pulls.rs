@@ -14,8 +14,9 @@ use crate::{
     overlay::{backoff::Backoff, outbox::Outbox},
 };
 
-/// No member of a host waits for more of its repairers before it requests a missed batch from another host.
-const LAST_HOST_RANK: u64 = 3;
+/// The turn of the members of a host that are not its repairers. They pass nothing on, and by then a batch that no cut needs
+/// is usually settled.
+const LAST_HOST_RANK: u64 = 8;
 
 /// The sizes of the latest bodies, and the times over which their stripes arrived.
 #[derive(Default)]
@@ -88,6 +89,8 @@ pub struct Pulls {
     query_backoff: Backoff,
     /// Whether the next announcement may cause a request at once.
     pub is_overdue: bool,
+    /// When a poll first found that.
+    overdue_at_us: Option<u64>,
 }
 
 impl Pulls {
@@ -102,6 +105,7 @@ impl Pulls {
             answer_backoffs,
             query_backoff,
             is_overdue: false,
+            overdue_at_us: None,
         }
     }
 
@@ -216,10 +220,10 @@ impl Pulls {
         }
     }
 
-    /// Whether no relay has delivered any part of a batch, so that the whole host probably lacks it.
+    /// Whether the relays have delivered less than half of a batch, so that the whole host probably lacks it.
     fn is_missed_by_host(&self, tree: &Tree) -> bool {
         tree.batch_id.is_some()
-            && self.arrivals_us.is_empty()
+            && 2 * self.arrived.count() < tree.proposal.layout.get_data_count()
             && !tree.proposal.layout.is_copied()
             && tree.shares_host(tree.context.config.index)
             && !tree.context.is_host_silent()
@@ -227,11 +231,12 @@ impl Pulls {
 
     /// Whether a request may leave. The repairers of a host fetch a missed batch one after another, so that it crosses the
     /// link of that host about once.
-    fn poll_host_turn(&self, cell_rank: Option<u64>, tree: &Tree, outbox: &mut Outbox) -> bool {
+    fn poll_host_turn(&mut self, cell_rank: Option<u64>, tree: &Tree, outbox: &mut Outbox) -> bool {
         let rank = cell_rank.unwrap_or(LAST_HOST_RANK).min(LAST_HOST_RANK);
+        let overdue_at_us = *self.overdue_at_us.get_or_insert(tree.context.now.monotonic_us);
         !self.is_missed_by_host(tree)
             || self.sources.iter().any(|source| tree.shares_host(source.peer))
-            || outbox.timers.poll(self.started_at_us + rank * tree.context.timeouts.pull_us)
+            || outbox.timers.poll(overdue_at_us + rank * tree.context.timeouts.pull_us)
     }
 
     /// Uses the sources of this region if `is_local`, and otherwise the others. Returns what is requested from them.

@@ -121,9 +121,12 @@ impl Lanes {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let cuts = proposals.iter_assemblies_mut().filter_map(|assembly| assembly.get_awaited_cut());
+        let cuts = proposals.iter_assemblies_mut().filter_map(|assembly| {
+            let is_needed = assembly.get_proposal().header.get_height() > chain.get_preliminary_height();
+            assembly.get_awaited_cut().filter(|_| is_needed)
+        });
         let named_ids = BTreeSet::from_iter(cuts.flat_map(|cut| &cut.parts).map(|part| part.id));
-        for id in self.store.poll_batches(&named_ids, chain.get_windows().is_lagging(), context, outbox) {
+        for id in self.store.poll_batches(&named_ids, chain, context, outbox) {
             let batch = self.store.get_batch(id).expect("a completed batch is held");
             proposals.record_spread(&batch.assembly, context);
         }

@@ -414,11 +414,13 @@ impl Store {
     pub fn poll_batches(
         &mut self,
         named_ids: &BTreeSet<BatchId>,
-        is_lagging: bool,
+        chain: &Chain,
         context: &Context,
         outbox: &mut Outbox,
     ) -> Vec<BatchId> {
         let (now_us, mut completed) = (context.now.monotonic_us, Vec::new());
+        let is_lagging = chain.get_windows().is_lagging();
+        let lacks_saved_block = chain.get_highest_saved() > chain.get_preliminary_height();
         self.lanes.retain(|_, lane| now_us < lane.dropped_at_us);
         self.equivocators.retain(|_, until_us| now_us < *until_us);
         for lane in self.lanes.values_mut() {
@@ -435,9 +437,11 @@ impl Store {
                 }
                 assembly.poll_sending(context, outbox);
                 assembly.announce_body(context, outbox);
-                // A validator that lags fetches whole blocks, with which a repair would only compete.
+                // A validator that lags fetches whole blocks, with which a repair would only compete. A wholly missed batch
+                // is probably in the first such block.
                 if batch.payload.is_none()
                     && !is_lagging
+                    && (!lacks_saved_block || assembly.has_timely_stripe())
                     && (sequence >= lane.first_open || named_ids.contains(&id))
                 {
                     assembly.delay_pulls(self.duplicate_age.get_delay_us(now_us));
