@@ -11,7 +11,8 @@ All figures are simulated, with four seeds, unless stated.
 | A validator that lacks over 4.5 s of blocks asks its senders to pause their stripes | The second copy of each live block | Both restarts at the peak load pass. On a link of five times the load, 21 s became 13. With 200 MB of full blocks, 48 s became 37 |
 | It renews that pause, where the first version waited for the next stripe | Each expiry let a burst into the full link, whose losses lowered the rate of stored blocks | With twice the load's rate, the worst lag after 60 s fell from 19 heights to 9 |
 | A late answer reopens its request. New heights precede those of a slow answer. The first requests assume the size of the last block | Over TCP with 1% loss, 8 to 15% of the blocks came twice, often from one peer | The mean lag there fell from at worst 43 heights to 30. They were measured only together |
-| The repairers of a host fetch a wholly missed batch in turns | After a partition of 2 s, five members requested the same 500 KB from other hosts | 1.88 copies of the chain entered the host, instead of 2.52. One seed |
+| A request to another region is given up six blocks later | The same peer got the request again, and sent its blocks twice | The worst mean lag of 8 seeds there fell from 45 heights to 24 |
+| The repairers of a host fetch a mostly missed batch in turns, and nobody fetches a wholly missed one while saved blocks are missing | After a partition of 2 s, five members requested the same 500 KB from other hosts | At 8 start times, 1.2 to 1.8 copies of the chain entered the host, against 2.5 at the first. With turns from the first message, for wholly missed batches only, it was 1.2 to 3.2 |
 | Each final block repays four times its size to the budget for serving blocks | That budget was 25 MB/s at any load | A unit test serves over three times a chain of 60 MB/s. It has not run on real processes |
 | Stored blocks within a region have a send window of their own | TCP filled the server's queue | See below |
 
@@ -23,8 +24,17 @@ Keeping the live batches and cuts was rejected: they need memory in proportion t
 the stripes was rejected, since a recipient with a slow link would then hold back the stripes for all others.
 
 The simulator does not show the starvation of the quorum itself. With 43 validators on 30 Mbit/s, of which 14 return after 30 s, its slowest round took 501 ms without the window.
-On real processes, in one run each at a load average of 160, the slowest round from 20 s on took 3,421 ms before and 2,211 ms after, and full queues dropped 2,082 and 537 packets.
-Both miss the limit of 1,500 ms, but processes waited about 250 ms for a core in each block, and the second build was unoptimized. So that is no measurement.
+That scenario ran on real processes with lanes, on an otherwise idle machine of 8 cores, alternately and three times each. The second build has the window and the pause.
+The emulator reported itself as a bottleneck in all runs, and the hypervisor took 5 to 15% of the CPU time.
+
+| | 240bcec8 | 3affe9b3 |
+|---|---|---|
+| Slowest round from 20 s on, ms | 779, 700, 705 | 740, 902, 532 |
+| Refusals | 130, 107, 96 | 0, 2, 0 |
+| Packets dropped by full queues | 861, 742, 1,128 | 29, 111, 55 |
+| Catch-up, s | 6.6, 7.8, 8.6 | 10.0, 9.7, 9.9 |
+
+So the lanes alone keep the rounds within 1,500 ms. These changes remove nearly all refusals, and make that catch-up a quarter to a third slower.
 
 ## What remains
 

@@ -61,7 +61,7 @@ another region formed the proof just before its turn. The trial's 40 views need 
 | It reports that no message of any survey has reached it for five periods | Kept. The second drain fails in 8 of 8 seeds, and no refusal follows |
 
 After a failed trial of the only bridge of a slow path, 2 of 9 seeds refused for 3.4 and 3.5 s. A region had the last proof from the bridge, but asked only its own members for the next proposal.
-It now also asks the sender of that proof, and the worst of 8 seeds is 2.0 s. Keeping the detour of the stripes changed nothing.
+It now also asks the sender of that proof, and the worst of 8 seeds was 2.0 s. Only an inactive sender is asked: with any sender, a test of the pacemaker had a gap of 11 s, which was not traced. Keeping the detour of the stripes changed nothing.
 
 ## What remains
 

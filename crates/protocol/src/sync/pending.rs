@@ -73,8 +73,8 @@ pub struct ViewStatus {
 pub struct PendingFetcher {
     /// The peer that last supplied a new certificate. It is asked first, which passes over failed combiners.
     pub source: Option<ValidatorIndex>,
-    /// The last proof that came from another region, with its sender. If the next proposal is missing, the direct path from
-    /// its proposer may be slow, and that peer may be the only bridge.
+    /// The last proof that came from another region, with its sender. That peer may be the only bridge of a slow path.
+    /// While it is not active, the next proposal takes no detour through it.
     pub remote_source: Option<(View, ValidatorIndex)>,
     view: Pull<(View, bool, bool)>,
     proof: Pull<View>,
@@ -154,8 +154,9 @@ impl PendingFetcher {
             let has_proposal = status.has_proposal;
             let progress =
                 Progress { view, has_proposal, missing_proof, preliminary_height, full_height, saved_height };
-            let bridge = self.remote_source.filter(|&(proven_view, _)| {
-                proven_view + 1 == view && !has_proposal && view_attempt == Some(1)
+            let bridge = self.remote_source.filter(|&(proven_view, peer)| {
+                (proven_view + 1, has_proposal, view_attempt) == (view, false, Some(1))
+                    && !context.get_current_roles().active.contains(peer)
             });
             let peers = bridge.map(|(_, peer)| peer).into_iter().chain([self.select_peer(attempt, context)]);
             outbox.send(peers, Message::Progress(progress));

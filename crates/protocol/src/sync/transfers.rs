@@ -36,6 +36,9 @@ const TRANSFER_US_PER_BYTE: u64 = 1;
 const MIN_STALLED_REQUEST_COUNT: usize = 3;
 /// A block that is this many times smaller than the last appended one shows nothing about the time for the next missing one.
 const MAX_SIZE_RATIO: usize = 8;
+/// A request to another region is given up later by the time of this many blocks, since a lossy path can be much slower than
+/// the others. Its peer would otherwise get the same request again, and send every block twice.
+const REMOTE_BLOCK_COUNT: u64 = 6;
 const MAX_TIMEOUT_US: u64 = 60_000_000;
 const MAX_BACKOFF_LEVEL: u32 = 16;
 
@@ -274,7 +277,13 @@ impl Transfers {
         let expected_us = self.get_expected_us(request, context);
         let (overdue_at_us, timeout_us) = if request.is_acknowledged {
             let expected_us = expected_us.max(min_us + self.get_transfer_us(request, context));
-            let timeout_us = (min_us + 3 * self.durations.get_latest_us()) << self.backoff_level.div_ceil(2);
+            let timeout_us = ((min_us + 3 * self.durations.get_latest_us())
+                << self.backoff_level.div_ceil(2))
+                + if request.awaits_remote_block(context) {
+                    REMOTE_BLOCK_COUNT * self.durations.get_common_us()
+                } else {
+                    0
+                };
             ((request.sent_at_us + expected_us).min(request.progress_at_us + max_us), timeout_us.min(max_us))
         } else {
             (request.sent_at_us + expected_us.min(2 * timeouts.connect_us), 4 * timeouts.connect_us)
