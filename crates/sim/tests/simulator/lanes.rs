@@ -192,6 +192,27 @@ fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
 }
 
 #[test]
+fn repeated_submissions_do_not_displace_new_ones_on_overloaded_links() {
+    run_trials(1, |trial| {
+        let (config, policy) =
+            (build_config(VALIDATOR_COUNT, &[]), ExcessPolicy::Queue(Duration::from_millis(50)));
+        let mut run = start_on_links(trial, config, &[20; 3], Path::default(), policy)?;
+        // For 12 s, 2.5 MB a second go to each of three validators of one region.
+        for _ in 0..3000 {
+            let transaction = run.simulation.create_transaction(10_000, LIFETIME_MS);
+            for entry in 0..3 {
+                run.simulation.submit(entry, &transaction);
+            }
+            run.simulation.run_for(4 * MILLISECOND)?;
+        }
+        let final_count: usize =
+            run.simulation.get_chain().iter().map(|block| block.transaction_ids.len()).sum();
+        run.trial.record_figure("transactions below 900", 900u64.saturating_sub(final_count as u64), 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
     run_trials(1, |trial| {
         let mut run = Run::start(trial, build_config(120, &[]), Some(1000))?;

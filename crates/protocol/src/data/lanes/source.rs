@@ -1,9 +1,9 @@
 //! As a source, puts the transactions of entry validators into one order. A small load goes to the next proposer in
 //! offers, and a larger one to all validators in batches.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
-use tiercert_types::{MAX_BLOCK_EXPIRY_MS, View};
+use tiercert_types::{Hash, IdHasher, MAX_BLOCK_EXPIRY_MS, View};
 
 use super::{
     INITIAL_INLINE_BYTES,
@@ -61,6 +61,8 @@ pub struct Source {
     ordered_bytes: usize,
     ordered_work: Work,
     next_number: u64,
+    /// The ids in `ordered` and in this lane's open batches. They are collected on demand, once for each final block.
+    open_ids: Option<HashSet<Hash, IdHasher>>,
     /// Those of this lane in the last slot, and those of the latest blocks.
     received_bytes: RecentBytes,
     chain_bytes: RecentBytes,
@@ -91,6 +93,7 @@ impl Source {
             ordered_bytes,
             ordered_work,
             next_number,
+            open_ids: None,
             received_bytes,
             chain_bytes,
             prefers_offers: false,
@@ -107,6 +110,7 @@ impl Source {
 
     /// Removes the offered entries that are final or expired, after a final block of `body_bytes` at `slot_time_ms`.
     pub fn record_final(&mut self, body_bytes: usize, slot_time_ms: u64, chain: &Chain, context: &Context) {
+        self.open_ids = None;
         self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
         self.prefers_offers = context.config.validator_count >= LARGE_SET_SIZE
             && self.is_chain_load_below(MAX_INLINE_LOAD_BYTES, context);
@@ -142,8 +146,32 @@ impl Source {
         self.push_ordered(OrderedEntry { number: self.next_number, entry, is_batched });
     }
 
+    /// Whether `entry` is final or in this lane already. Otherwise it counts as in the lane from now on.
+    fn is_duplicate(&mut self, entry: &LaneEntry, store: &Store, chain: &Chain, context: &Context) -> bool {
+        let open_ids = self.open_ids.get_or_insert_with(|| {
+            let batched_ids = store.get_lane(context.config.index).into_iter().flat_map(Lane::iter_open_ids);
+            batched_ids
+                .chain(self.ordered.iter().map(|ordered| ordered.entry.transaction.compute_id()))
+                .collect()
+        });
+        let id = entry.transaction.compute_id();
+        chain.read_transaction_index().get_height(&id, entry.transaction.expires_at_ms).is_some()
+            || !open_ids.insert(id)
+    }
+
     /// Takes entries from the queue until `ordered` has `max_bytes` or `max_count`, and drops those that no block may hold.
-    fn take_entries(&mut self, max_bytes: usize, max_count: usize, chain: &Chain, context: &Context) {
+    ///
+    /// A limited lane also drops duplicates. Clients repeat a slow submission at other validators, and the copies would
+    /// displace new transactions, and so slow down more submissions. In any other lane that costs more than it saves.
+    fn take_entries(
+        &mut self,
+        max_bytes: usize,
+        max_count: usize,
+        store: &Store,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        let drops_duplicates = self.publisher.window.is_limited(context);
         let slots = &context.config.slots;
         let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
         let last_ms =
@@ -155,7 +183,9 @@ impl Source {
             if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&entry.transaction.expires_at_ms)
                 && entry.transaction.get_encoded_size() <= context.config.parameters.max_block_bytes
             {
-                self.append_entry(entry, false);
+                if !(drops_duplicates && self.is_duplicate(&entry, store, chain, context)) {
+                    self.append_entry(entry, false);
+                }
             } else {
                 self.queue.record_dropped(sender, &entry);
             }
@@ -211,7 +241,7 @@ impl Source {
         // An entry validator may learn of a new role before its holder does.
         if !is_source(context.config.index, &context.get_current_roles(), &context.config.topology) {
             if outbox.timers.poll(self.queue.received_at_us + context.timeouts.view_us) {
-                (self.queue, self.closing) = Default::default();
+                (self.queue, self.closing, self.open_ids) = Default::default();
                 self.retain_entries(|_| false);
             }
             return;
@@ -223,7 +253,7 @@ impl Source {
             self.switch_mode(store, context);
         }
         if self.is_offering {
-            self.take_entries(usize::MAX, usize::MAX, chain, context);
+            self.take_entries(usize::MAX, usize::MAX, store, chain, context);
             let iter_from = |first_number| {
                 let first_index = self.ordered.partition_point(|ordered| ordered.number < first_number);
                 self.ordered.range(first_index..).map(|ordered| (ordered.number, ordered.entry.clone()))
@@ -254,7 +284,7 @@ impl Source {
         );
         let full_bytes = self.publisher.compute_full_batch_bytes(context);
         let full_count = scale_to_batch(context.config.get_max_transaction_count(), context);
-        self.take_entries(full_bytes, full_count, chain, context);
+        self.take_entries(full_bytes, full_count, store, chain, context);
         if self.ordered.is_empty() {
             return;
         }

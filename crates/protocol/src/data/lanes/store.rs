@@ -146,6 +146,11 @@ impl Lane {
         batches.flat_map(|(payload, indices)| indices.map(|index| payload.get_entry(index)))
     }
 
+    pub fn iter_open_ids(&self) -> impl Iterator<Item = Hash> {
+        let batches = self.iter_open_batches().filter_map(Batch::get_open_entries);
+        batches.flat_map(|(payload, indices)| &payload.entries.get_ids()[indices]).copied()
+    }
+
     fn get_open_position(&self) -> (Sequence, usize) {
         (self.first_open, self.batches.get(&self.first_open).map_or(0, |batch| batch.settled_count))
     }
