@@ -72,10 +72,15 @@ fn load_above_the_block_capacity_is_refused_while_full_blocks_become_final() {
     let first_height = cluster.save_transaction(0, "before").finality.header.height;
     let (mut transaction, mut codes) = (create_transaction(&"x".repeat(PAYLOAD_BYTES)), Vec::new());
     let last_height = wait_for("refusals and 15 further blocks", || {
-        for _ in 0..20 {
-            transaction["expires_at_ms"] = (transaction["expires_at_ms"].as_u64().unwrap() + 1).into();
-            codes.push(send_request(&format!("{api_url}/v1/transactions"), Some(&transaction)).0);
-        }
+        // A client that waits for each answer is only slowed down.
+        std::thread::scope(|scope| {
+            let requests = Vec::from_iter((0..20).map(|_| {
+                transaction["expires_at_ms"] = (transaction["expires_at_ms"].as_u64().unwrap() + 1).into();
+                let (url, transaction) = (format!("{api_url}/v1/transactions"), transaction.clone());
+                scope.spawn(move || send_request(&url, Some(&transaction)).0)
+            }));
+            codes.extend(requests.into_iter().map(|request| request.join().unwrap()));
+        });
         let height = wait_for_status(&api_url, |_| true).saved_height;
         (codes.contains(&429) && height >= first_height + 15).then_some(height)
     });

@@ -81,7 +81,7 @@ impl AdmissionQueue {
             self.overloaded_until_us = context.get_deadline_us(OVERLOAD_US);
             return Err(Refusal::Overloaded);
         }
-        let lifetime_us = (-context.now.get_age_us(entry.transaction.expires_at_ms)).max(0) as u64;
+        let lifetime_us = entry.get_lifetime_us(context);
         let timeout_at_us =
             context.get_deadline_us((lifetime_us / LIFETIME_DIVISOR).clamp(MIN_WAIT_US, MAX_WAIT_US));
         self.scan_at_us = if queue.is_empty() { timeout_at_us } else { self.scan_at_us.min(timeout_at_us) };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tiercert_types::{ClientId, Hash, IdHasher, Transaction};
 
-use crate::execution::Work;
+use crate::{execution::Work, overlay::context::Context};
 
 /// The memory of an entry beyond its encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -21,6 +21,13 @@ pub struct Entry {
     /// What CheckTx returned, if the chain limits the gas.
     pub gas_wanted: u64,
     pub client: ClientId,
+}
+
+impl Entry {
+    /// The time until it expires.
+    pub fn get_lifetime_us(&self, context: &Context) -> u64 {
+        (-context.now.get_age_us(self.transaction.expires_at_ms)).max(0) as u64
+    }
 }
 
 #[derive(Default)]

@@ -17,6 +17,8 @@ use crate::{
 
 /// The memory for accepted transactions, in multiples of `max_block_bytes`.
 const POOL_BLOCK_COUNT: usize = 8;
+/// The lifetime that a deferred transaction needs, relative to the latest time to finality.
+const LIFETIME_PERCENT: u64 = 150;
 
 pub struct Transactions {
     pub lanes: Lanes,
@@ -68,6 +70,13 @@ impl Transactions {
         } else {
             Err(Refusal::Overloaded)
         }
+    }
+
+    /// Fails if `entry`, which has waited for credit, would probably expire behind the accepted transactions.
+    fn check_lifetime(&self, entry: &Entry, context: &Context) -> Result<(), Refusal> {
+        let needed_us = self.lanes.intake.get_finality_us() * LIFETIME_PERCENT / 100;
+        let is_sufficient = self.pool.get_length() == 0 || entry.get_lifetime_us(context) >= needed_us;
+        if is_sufficient { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
     fn has_credit(&mut self, context: &Context) -> bool {
@@ -137,7 +146,11 @@ impl Transactions {
             && let Some((entry, ticket)) = self.queue.take_submission(context)
         {
             let (client, is_new) = (entry.client, !self.is_accepted(&entry, chain));
-            let result = if is_new { self.check_backlogs(client, chain) } else { Ok(()) };
+            let result = if is_new {
+                self.check_lifetime(&entry, context).and(self.check_backlogs(client, chain))
+            } else {
+                Ok(())
+            };
             if is_new && result.is_ok() {
                 self.accept_entry(entry, context);
             }

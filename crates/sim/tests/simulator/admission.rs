@@ -223,6 +223,21 @@ fn largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks() {
     });
 }
 
+/// A request that has waited in its connection arrives with a part of its lifetime.
+#[test]
+fn overload_lets_no_transaction_expire_that_arrives_with_less_than_the_time_to_finality() {
+    run_trials(2, |trial| {
+        let mut config = build_regions(4, vec![vec![0]]);
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run::start(trial, config, None)?;
+        let build_sender =
+            |lifetime_ms| Sender { lifetime_ms, ..Sender::new(0..4, 1_300_000, 65_536..=65_536) };
+        run.apply_load(&[build_sender(LIFETIME_MS)], 10)?;
+        run.apply_load(&[build_sender(LIFETIME_MS), build_sender(4000)], 10)?;
+        run.finish().map(drop)
+    });
+}
+
 #[test]
 fn light_client_is_served_beside_many_heavy_ones() {
     run_trials(get_seed_count() / 2, |trial| {

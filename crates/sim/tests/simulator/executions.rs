@@ -343,6 +343,7 @@ fn apply_overload(
             && light_ids.iter().all(|id| simulation.is_included(id))
     })?;
     for (&entry, ids) in entries.iter().zip(&mut accepted_ids) {
+        assert!(ids.iter().all(|&id| is_refused(simulation, entry, id) != simulation.is_included(&id)));
         ids.retain(|&id| !is_refused(simulation, entry, id));
     }
     Ok(accepted_ids)

@@ -92,8 +92,12 @@ impl Progress {
         self.sent_entries.is_empty()
     }
 
-    pub fn remove_final_entries(&mut self, pool: &Pool) {
-        while self.sent_entries.pop_front_if(|sent| pool.get_entry(sent.entry_id).is_none()).is_some() {}
+    /// Returns the age of the newest entry that it removes.
+    pub fn remove_final_entries(&mut self, pool: &Pool, context: &Context) -> Option<u64> {
+        let removed = std::iter::from_fn(|| {
+            self.sent_entries.pop_front_if(|sent| pool.get_entry(sent.entry_id).is_none())
+        });
+        removed.last().map(|sent| context.now.monotonic_us - sent.sent_at_us)
     }
 
     /// Whether the oldest entry has missed `block_count` blocks, and was sent at least `age_us` ago.

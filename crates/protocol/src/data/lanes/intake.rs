@@ -26,7 +26,9 @@ use crate::{
     overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
 };
 
-/// The entry validators of a region may have this much at their source, and what that took in `WINDOW_US`.
+/// The entry validators of all regions may have this much at their sources, those of one region at most the next size, and
+/// each also what its source took in `WINDOW_US`.
+const TOTAL_WINDOW_BYTES: usize = 288 << 10;
 const MIN_WINDOW_BYTES: usize = 96 << 10;
 const WINDOW_US: u64 = 300_000;
 /// A source has failed if it takes nothing of a full window for this multiple of `inclusion_us`.
@@ -63,6 +65,7 @@ pub struct Intake {
     failed_sources: FailedSources,
     stream: Stream,
     taken_bytes: RecentBytes,
+    finality_us: u64,
     hedges: Offers,
     /// While this entry or an earlier one is not final, this validator offers its transactions itself.
     last_hedged_id: EntryId,
@@ -73,7 +76,9 @@ fn build_lane_entry(entry: &Entry) -> LaneEntry {
 }
 
 fn get_min_window_bytes(context: &Context) -> usize {
-    MIN_WINDOW_BYTES.min(get_max_batch_bytes(context))
+    MIN_WINDOW_BYTES
+        .min(TOTAL_WINDOW_BYTES / context.config.topology.region_count)
+        .min(get_max_batch_bytes(context))
 }
 
 /// This validator's part of the least window.
@@ -97,7 +102,7 @@ fn compute_interval_us(context: &Context) -> u64 {
 impl Intake {
     pub fn new(hedges: Offers) -> Self {
         let (source, failed_sources, stream, taken_bytes, last_hedged_id) = Default::default();
-        Self { source, failed_sources, stream, taken_bytes, hedges, last_hedged_id }
+        Self { source, failed_sources, stream, taken_bytes, finality_us: 0, hedges, last_hedged_id }
     }
 
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry, context: &Context) {
@@ -118,6 +123,11 @@ impl Intake {
         let extra_bytes = if is_limited { 0 } else { get_own_min_bytes(context) };
         let backlog_bytes = self.stream.untaken_bytes + self.stream.unsent.get_total_bytes();
         self.source.is_some() && backlog_bytes < self.compute_window_bytes(context) + extra_bytes
+    }
+
+    /// How long the latest of this validator's transactions took from being sent until they left the pool.
+    pub fn get_finality_us(&self) -> u64 {
+        self.finality_us
     }
 
     pub fn get_source(&self) -> Option<ValidatorIndex> {
@@ -188,7 +198,7 @@ impl Intake {
         let (state, Some(source)) = (self.get_lane_state(store, context), self.source) else { return };
         let window_bytes = self.compute_window_bytes(context);
         let Stream { progress, sender, untaken_bytes, moved_at_us, .. } = &mut self.stream;
-        progress.remove_final_entries(pool);
+        self.finality_us = progress.remove_final_entries(pool, context).unwrap_or(self.finality_us);
         // The other timeouts end with the last entry, which may expire or reach a block by another way.
         let is_blocked = progress.is_settled()
             && *untaken_bytes >= window_bytes

@@ -12,7 +12,6 @@
 mod acknowledger;
 mod closing;
 mod cuts;
-mod elasticity;
 mod failover;
 mod inbox;
 mod intake;

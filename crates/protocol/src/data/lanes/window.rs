@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tiercert_types::ValidatorIndex;
 
-use super::{elasticity::Elasticity, recent_delay::MAX_DELAY_US};
+use super::recent_delay::MAX_DELAY_US;
 use crate::{
     message::{Acknowledgement, Sequence},
     overlay::context::Context,
@@ -39,8 +39,6 @@ struct SentBatch {
     body_bytes: usize,
     /// The window at that time, as far as it was in use.
     used_bytes: usize,
-    /// With this batch.
-    in_flight_bytes: usize,
     sent_at_us: u64,
 }
 
@@ -56,7 +54,6 @@ pub struct Window {
     base_us: Option<u64>,
     /// The target of this lane.
     queueing_us: u64,
-    elasticity: Elasticity,
     limited_until_us: u64,
     released_at_us: Option<u64>,
 }
@@ -132,7 +129,6 @@ impl Window {
             sequence,
             body_bytes,
             used_bytes,
-            in_flight_bytes,
             sent_at_us: context.now.monotonic_us,
         });
     }
@@ -172,14 +168,8 @@ impl Window {
         self.base_us.unwrap_or(2 * context.timeouts.delay_us) + context.timeouts.get_host_delay_us()
     }
 
-    /// A delay that no window shortens would close the window if it exceeded the target. So without evidence of a queue, the
-    /// target allows for lost packets and late relays on the longest path.
     fn get_target_us(&self, context: &Context) -> u64 {
-        let base_us = self.get_base_us(context);
-        match self.elasticity.is_queueing {
-            true => base_us + self.queueing_us,
-            false => base_us.max(2 * context.timeouts.delay_us) + 2 * self.queueing_us,
-        }
+        self.get_base_us(context) + self.queueing_us
     }
 
     fn get_late_us(&self, context: &Context) -> u64 {
@@ -189,11 +179,10 @@ impl Window {
     pub fn release_through(&mut self, sequence: Sequence, context: &Context) {
         let (now_us, lane_count) = (context.now.monotonic_us, context.config.topology.region_count);
         let target_us = self.get_target_us(context);
-        while let Some(SentBatch { sequence, used_bytes, in_flight_bytes, sent_at_us, .. }) =
+        while let Some(SentBatch { sequence, used_bytes, sent_at_us, .. }) =
             self.in_flight.pop_front_if(|batch| batch.sequence <= sequence)
         {
             let round_trip_us = (now_us - sent_at_us).max(1);
-            self.elasticity.record_sample(in_flight_bytes, round_trip_us);
             if round_trip_us > self.get_late_us(context) {
                 self.limit_lane(context);
             }
