@@ -1,11 +1,13 @@
 //! A load that fits is not refused, and one that does not fit costs no finality on any network.
 
 use rand::RngExt;
+use tiercert_protocol::{LaneMessage, Message};
 use tiercert_sim::{Config, MILLISECOND, Violation};
 use tiercert_types::Level;
 
 use crate::{
     load::*,
+    support::{TestResult, get_diagnostics, start_cluster},
     trials::{Trial, bound_known_misses, run_trials},
 };
 
@@ -137,7 +139,7 @@ fn overload_costs_no_finality_on_random_links_and_paths() {
 }
 
 /// Overloads links of 40 Mbit/s while `change` acts, and measures from 15 s after it on.
-fn check_recovery(change: impl Fn(&mut Run) -> crate::support::TestResult + Sync) {
+fn check_recovery(change: impl Fn(&mut Run) -> TestResult + Sync) {
     run_trials(get_seed_count() / 2, |trial| {
         let (mut run, senders) = (Run::start(trial, Config::new(10), Some(40))?, build_overload(10, 40));
         run.apply_load(&senders, 5)?;
@@ -221,6 +223,29 @@ fn largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks() {
         run.apply_load(&senders, 20)?;
         run.finish().map(drop)
     });
+}
+
+/// The source gets nothing, and a proposer gets the transaction, which fills the window, from another validator.
+#[test]
+fn credit_returns_after_a_lost_transaction_has_become_final() -> TestResult {
+    let mut config = Config::new(13);
+    config.parameters.max_block_bytes = 128 << 10;
+    let mut simulation = start_cluster(config)?;
+    let [lost, next] = [30_000, 100].map(|size| simulation.create_transaction(size, LIFETIME_MS));
+    // A working aggregator is not the regular source.
+    let entry = get_diagnostics(&simulation, 0).roles.aggregators[0] as usize;
+    simulation.network.filter =
+        Some(Box::new(|message| !matches!(message, Message::Lane(LaneMessage::Transactions { .. }))));
+    simulation.submit(entry, &lost);
+    simulation.run_for(10 * MILLISECOND)?;
+    simulation.network.filter = None;
+    simulation.submit((entry + 6) % 13, &lost);
+    simulation.run_for(1200 * MILLISECOND)?;
+    assert!(simulation.is_included(&lost.compute_id()));
+    simulation.submit(entry, &next);
+    simulation.run_for(500 * MILLISECOND)?;
+    assert_eq!(simulation.find_late_refusal(entry, next.compute_id()), None);
+    simulation.finish()
 }
 
 /// A request that has waited in its connection arrives with a part of its lifetime.

@@ -31,8 +31,6 @@ use crate::{
 const TOTAL_WINDOW_BYTES: usize = 288 << 10;
 const MIN_WINDOW_BYTES: usize = 96 << 10;
 const WINDOW_US: u64 = 300_000;
-/// A source has failed if it takes nothing of a full window for this multiple of `inclusion_us`.
-const BLOCKED_FACTOR: u64 = 3;
 /// While transactions flow, receipts are this far apart at most. They show a frozen source long before the blocks do.
 const RECEIPT_INTERVAL_US: u64 = 250_000;
 /// The time between two messages near a slot.
@@ -193,23 +191,24 @@ impl Intake {
         }
     }
 
-    /// Leaves a source that has failed, and starts to hedge.
+    /// Leaves a source that has failed, ends a stream that is blocked, and starts to hedge.
     fn check_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
         let (state, Some(source)) = (self.get_lane_state(store, context), self.source) else { return };
         let window_bytes = self.compute_window_bytes(context);
         let Stream { progress, sender, untaken_bytes, moved_at_us, .. } = &mut self.stream;
         self.finality_us = progress.remove_final_entries(pool, context).unwrap_or(self.finality_us);
-        // The other timeouts end with the last entry, which may expire or reach a block by another way.
+        // After a lost message, the entries can reach a block by another way and leave the window full for good.
         let is_blocked = progress.is_settled()
             && *untaken_bytes >= window_bytes
-            && *moved_at_us + BLOCKED_FACTOR * context.timeouts.inclusion_us <= context.now.monotonic_us;
-        let has_failed = is_blocked
-            || progress.has_stalled(state, self.failed_sources.count(), store, context)
+            && *moved_at_us + context.timeouts.hedge_us <= context.now.monotonic_us;
+        let has_failed = progress.has_stalled(state, self.failed_sources.count(), store, context)
             || progress.poll_silence((source, sender), store, context, outbox);
         let needs_hedge =
             has_failed || (state == LaneState::Offering && progress.poll_hedge(context, outbox));
         if has_failed {
             self.failed_sources.insert(source, context);
+        }
+        if has_failed || is_blocked {
             self.source = None;
         }
         if needs_hedge
