@@ -109,7 +109,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready: {{ $labels.reason }}"
-          description: "It refuses submissions and waits. Check its log, its bandwidth and its disk."
+          description: "It refuses submissions and waits. Check its log, its bandwidth and its disk. If its links are slower than the load, cap the chain's rate."
 
       - alert: TiercertPeerDown
         expr: count by (job, validator) (tiercert_validator_down and on (job, instance) tiercert_state{state="ready"} == 1)
