@@ -453,6 +453,7 @@ Bugs:
 - [independent-check](independent-check.md)
 - [independent-check-4](independent-check-4.md)
 - [independent-check-5](independent-check-5.md)
+- [independent-check-6](independent-check-6.md): changes of the set, followers, the ledger and pruning in one history
 
 Bugs:
 
