@@ -61,6 +61,7 @@ Bugs:
 - [vector-arithmetic](vector-arithmetic.md): the cost of pairings and point operations
 - [secrets](secrets.md): keeping them out of freed memory and the vector arithmetic
 - [cpu-roofline](cpu-roofline.md): a validator's CPU time for one block
+- [cpu-at-the-peak](cpu-at-the-peak.md): from 25,000 transactions a second on, and the cost of lanes at the ordinary load
 - [critical-path-cpu](critical-path-cpu.md)
 - [one-machine-timing](one-machine-timing.md): the gain of each optimization
 
