@@ -17,7 +17,7 @@ The entry validator accepted 3 s of its lane's last rate, and a guessed burst of
 The wait is 2 s and not the design's 1 s, since by calculation a burst of 5 MB needs five round trips of slow start. Three tests of expiry that were expected to fail now pass.
 Three mistakes followed:
 
-- A client that pipelines requests loses lifetime in its connection, and 7 of 89 accepted transactions expired on real processes. A deferred one now needs 1.5 times the latest time to finality.
+- A client that pipelines requests loses lifetime in its connection, and 7 of 89 accepted transactions expired on real processes. Under overload one now needs 1.5 times the latest time to finality.
 - A lost segment left the window full for good, if its entries became final by another way. Counting that as a failed source caused cascades of failovers, and a timeout of 5 s caused refusals in the random campaign. The stream now restarts.
 - Start-time fair queueing let a light client wait behind 60 heavy ones with equal start times. Light clients now have priority.
 

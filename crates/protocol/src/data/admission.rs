@@ -56,6 +56,11 @@ impl AdmissionQueue {
         self.submissions.is_empty()
     }
 
+    /// Whether a submission has lately been refused for lack of credit.
+    pub fn is_overloaded(&self, context: &Context) -> bool {
+        context.now.monotonic_us < self.overloaded_until_us
+    }
+
     pub fn record_accepted(&mut self, entry: &Entry, context: &Context) {
         self.accepted_bytes.add_bytes(get_memory_bytes(entry), OVERLOAD_US, context);
     }
@@ -68,13 +73,13 @@ impl AdmissionQueue {
         pool: &Pool,
         context: &Context,
     ) -> Result<(), Refusal> {
+        let is_overloaded = self.is_overloaded(context);
         let (client, size, queue) = (entry.client, get_memory_bytes(&entry), &mut self.submissions);
         let (client_bytes, block_bytes) =
             (queue.get_flow_bytes(client), context.config.parameters.max_block_bytes);
         let scaled_bytes = client_bytes * queue.get_flow_count();
         let (is_light, is_heavy) =
             (pool.is_light(&entry, client_bytes), scaled_bytes >= queue.get_total_bytes());
-        let is_overloaded = context.now.monotonic_us < self.overloaded_until_us;
         if queue.get_total_bytes() >= (BLOCK_COUNT - usize::from(is_heavy)) * block_bytes
             || (is_overloaded && !is_light && scaled_bytes > self.accepted_bytes.sum_bytes(context))
         {

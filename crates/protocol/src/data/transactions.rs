@@ -17,7 +17,7 @@ use crate::{
 
 /// The memory for accepted transactions, in multiples of `max_block_bytes`.
 const POOL_BLOCK_COUNT: usize = 8;
-/// The lifetime that a deferred transaction needs, relative to the latest time to finality.
+/// The lifetime that a transaction needs if it has waited or arrives during an overload, relative to the latest time to finality.
 const LIFETIME_PERCENT: u64 = 150;
 
 pub struct Transactions {
@@ -72,7 +72,7 @@ impl Transactions {
         }
     }
 
-    /// Fails if `entry`, which has waited for credit, would probably expire behind the accepted transactions.
+    /// Fails if `entry` would probably expire behind the accepted transactions.
     fn check_lifetime(&self, entry: &Entry, context: &Context) -> Result<(), Refusal> {
         let needed_us = self.lanes.intake.get_finality_us() * LIFETIME_PERCENT / 100;
         let is_sufficient = self.pool.get_length() == 0 || entry.get_lifetime_us(context) >= needed_us;
@@ -104,6 +104,9 @@ impl Transactions {
         self.check_backlogs(entry.client, chain)?;
         if self.max_work.gas == u64::MAX {
             entry.gas_wanted = 0;
+        }
+        if self.queue.is_overloaded(context) {
+            self.check_lifetime(&entry, context)?;
         }
         if self.queue.is_empty() && self.has_credit(context) {
             self.accept_entry(entry, context);
