@@ -16,7 +16,10 @@ impl Target for MessageTarget {
         let request = Packet::Request { id: 1, request: Request::Chunks(vec![1; 4]) };
         let results = Packet::Request { id: 1, request: Request::OpenResults(vec![1, 2]) };
         let answer = Packet::Answer { id: 1, answer: Answer::Refusals(vec![None, Some("expired".into())]) };
-        messages.chain([Cut::default().encode(), request.encode(), results.encode(), answer.encode()]).map(Vec::from).collect()
+        messages
+            .chain([Cut::default().encode(), request.encode(), results.encode(), answer.encode()])
+            .map(Vec::from)
+            .collect()
     }
 
     fn run_input(&self, input: &[u8]) -> bool {
