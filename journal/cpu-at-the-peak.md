@@ -52,7 +52,7 @@ Most builds had several changes, so a gain is that of the functions concerned. A
 Busy processors spread a block's stripes as a slow link does, so the sources changed to batches. Those cost more, were acknowledged late, and kept the lanes limited.
 A large set now keeps a small load inline. 300 validators on seven saturated cores reproduce it: 46 messages and 11.8 ms before, 27 and 10.1 after.
 
-The remaining 15 to 22% are **not traced.** 0.4.0 had added 9%. With 300 validators, the estimates and the lanes have the same handshakes, and the lanes one more message.
+The remaining 15 to 22% are **not traced.** 0.4.0 had added 9%. With 300 validators, the estimates and the lanes have the same handshakes, and the lanes one more message. In the simulator, receipts are 0.9.
 In that profile, `blst`, which mostly signs, takes about 2.5 of 9.3 ms, system calls 1.1, and no function of the protocol over 0.05.
 
 ## 250,000 a second
