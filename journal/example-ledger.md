@@ -46,7 +46,10 @@ runs of `DURATION_S=20 scenarios/measure-applications`. The second column also h
 Signatures took three quarters of the ledger's samples, about 75 µs each, and take about 36 in batches. That is the whole gain in CPU time. The lookups, about 5 µs in each
 of check, recheck and execution, only left the serial path, and their part of the gain in the rate was not measured separately.
 
+Smaller tasks (batches of 32, 48 lookups and 100 changes of the tree, all within one entry into the thread pool) then raised the catch-up on one chain from 52, 53,
+48, 45, 44 and 48 to 57, 53, 56, 55, 50 and 51, in alternating pairs. One run of that version had a full p99 of 302 ms, and 61,400 transfers a second on an entry node.
+
 - **Entry node.** 8 cores at 65 + 4 µs allow 116,000 a second. Checks reach 40% of that, because each batch of 512 is a round trip with serial work at both ends.
-- **Catch-up.** A block of 500 costs about 38 ms of CPU time, so 8 cores allow 105 times the rate. About 3 ms of each block are serial, and ABCI lets no block overlap
+- **Catch-up.** A block of 500 costs about 38 ms of CPU time on a busy Xeon, so 8 such cores allow 105 times the rate. About 3 ms of each block are serial, and ABCI lets no block overlap
   the next. The two syncs take 0.6 ms, so skipping that of certified results would gain little there, and was not built.
 - **Subscribers.** One thread writes 5,000 events in about 125 ms. The profile is flat, with no function above 7%, so more HTTP threads are the remedy.
