@@ -9,6 +9,7 @@ pub fn hash(_bytes: &[u8]) -> u32 {
     CHECKSUM
 }
 
+#[derive(Default)]
 pub struct Hasher;
 
 impl Hasher {
