@@ -38,6 +38,7 @@ the overloaded epochs, and seeds up to 5 the power cuts of all nodes during a ch
 | 5bbc9320 | 8 | 10 | 40 ms | 241,262 | 1,905 | 55,084 | 12 | 0 |
 | 1c9615c9 | 9 | 7 | 0 | 148,977 | 1,386 | 38,348 | 11 | 0 |
 | dbe6eae2 | 10 | 7 | 40 ms | 134,931 | 1,214 | 32,357 | 9 | 0 |
+| f7cdf008 | 11 | 7 | 30 ms | 95,692 | 968 | 27,802 | 7 | 0 |
 
 The self-test detected all 39 mutations on the records of seeds 2 and 9. The histories omit Byzantine validators, packet loss, loads above a few hundred transfers a second, and the shipped clients.
 
@@ -45,7 +46,7 @@ The self-test detected all 39 mutations on the records of seeds 2 and 9. The his
 
 | Find | State |
 |---|---|
-| With blocks of 128 KiB, an overload of 64 KiB transactions lets accepted ones expire within their 15 s. dab586e lost 0 of 75, and 240bcec8 9 of 96 | **Open** at f7cdf008: 1 of 81 and 2 of 83. With 60,000 bytes, none of 163 |
+| With blocks of 128 KiB, an overload of 64 KiB transactions lets accepted ones expire within their 15 s. dab586e lost 0 of 75, and 240bcec8 9 of 96 | Fixed at the third attempt: none of 243 in three runs at 6a7ee164 |
 | A validator whose share file and epoch file were both damaged stayed without its share until a restart. Two such restarts of four halted the chain | Fixed for the present epoch's file, and **open** for an earlier one's. With a damaged copy of a ceremony on a pruned chain, it failed before that fix and passed once after it |
 | A joined validator with an empty disk never recovered once its upstreams had left, and refused the peers that dialled it | Fixed |
 | An archive that lost its disk stopped being one, and `sync-state` silently gave it only the recent blocks | Fixed |
@@ -72,7 +73,7 @@ At ea1cfbf9, 103 passed unchanged.
 
 | Script | At fault |
 |---|---|
-| `accepted-large-expire` | **The product:** the first find above |
+| `accepted-large-expire` | The product: the first find above, now fixed |
 | `k10-halt-after-clock-correction` | The product: the known issue of t clocks that were ahead |
 | `k6-halt-after-capacity-loss` | The product at that commit, with a round of 6.8 s against 5 s. It passed at 240bcec8 and 5bbc9320, with 2.8 and 3.3 s |
 | `lost-active-logs-halt-chain` | The script lacks the forced handover. With that, all three variants pass in the same time |
