@@ -71,7 +71,7 @@ impl Target for ApplicationTarget {
             3 => serde_json::from_slice::<TransactionResult>(content)
                 .map(|result| result.compute_hash())
                 .is_ok(),
-            4 => Transfer::verify(content, &CHAIN_ID)
+            4 => Transfer::verify_payloads(&[content, content], &CHAIN_ID)[0]
                 .map(|_| assert_eq!(content, self.signed_transfer))
                 .is_ok(),
             _ => borsh::from_slice::<AccountProof>(content)
