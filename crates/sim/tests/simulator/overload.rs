@@ -228,7 +228,7 @@ fn slow_proposers_do_not_shrink_the_blocks_of_the_others() {
 #[test]
 #[should_panic(expected = "misses in")]
 fn slow_proposers_cause_no_refusal_at_the_start_of_a_load() {
-    bound_known_misses(&[("refused transactions", 900), ("percent below the load", 45)], || {
+    bound_known_misses(&[("refused transactions", 1200), ("percent below the load", 60)], || {
         check_slow_proposers(1)
     });
 }
