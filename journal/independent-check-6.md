@@ -1,7 +1,7 @@
 # Sixth independent check
 
 A model that wrote none of the product's code used the features of 0.5.0 from the manual, recorded histories under faults, ran the
-reproductions of earlier bugs, and reviewed the changed tests. **No history had a wrong answer or lost a saved block.**
+reproductions of earlier bugs, and reviewed the changed tests. **No history had a wrong answer or lost a saved block.** In the last one, a batch lost its order.
 All ran on one machine with 32 cores, at load averages of about 70 to 160, mostly with the development profile.
 
 ## Method
@@ -24,7 +24,7 @@ One check was wrong at first. It compared `earliest_height` with the node's own 
 
 ## Histories
 
-Each has changes of the set, two archives, two followers behind a lying upstream, the ledger, pruning and forced handovers. Seeds 2 and 3 predate
+All but the last, which ran for two minutes, have changes of the set, two archives, two followers behind a lying upstream, the ledger, pruning and forced handovers. Seeds 2 and 3 predate
 the overloaded epochs, and seeds up to 5 the power cuts of all nodes during a change, so the present code draws other faults for them.
 
 | Commit | Seed | Validators | Delay | Exchanges | Heights | Transactions | Epochs | Violations |
@@ -39,6 +39,11 @@ the overloaded epochs, and seeds up to 5 the power cuts of all nodes during a ch
 | 1c9615c9 | 9 | 7 | 0 | 148,977 | 1,386 | 38,348 | 11 | 0 |
 | dbe6eae2 | 10 | 7 | 40 ms | 134,931 | 1,214 | 32,357 | 9 | 0 |
 | f7cdf008 | 11 | 7 | 30 ms | 95,692 | 968 | 27,802 | 7 | 0 |
+| 6a7ee164 | 12 | 7 | 0 | 33,656 | 359 | 9,080 | 3 | **1** |
+
+**The violation is open, and was seen once.** A joiner that was still a follower accepted a batch of ten consecutive nonces, which nobody resent.
+The first block of the next epoch has the last three before the first seven. The ending epoch was overloaded, and one validator was paused.
+Either the follower forwarded parts of the batch to two upstreams, or the handover reordered one validator's transactions. Neither was confirmed.
 
 The self-test detected all 39 mutations on the records of seeds 2 and 9. The histories omit Byzantine validators, packet loss, loads above a few hundred transfers a second, and the shipped clients.
 
