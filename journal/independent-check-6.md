@@ -101,5 +101,7 @@ At ea1cfbf9, 103 passed unchanged.
 | The vote for one forced statement; the default of `min_attestations`; the process tests of pruning | As strict, or stricter |
 | Copies of a transaction that reach proposers | **Weaker:** the limit rose from 105 to 250 for each 100 |
 | `slow_hosts` at a slowdown of 5 | **Weaker:** it is now expected to fail, with 423 transmissions against a limit of 260 |
+| Readiness under the overload of one validator, with blocks every 5 s | **Weaker:** it is now expected to fail, for one seed of 64 |
+| The process test of a load above the capacity sends its requests concurrently | The same assertions. Deferred admission only slows a sequential client down |
 | Messages for a block on a crowded host | **Weaker** when reviewed: counted for each proposal or batch |
 | The new upper bounds on the time to catch up, and on the time until a starter votes | They cannot fail, because the tests stop measuring there. The final lag and the recovery after a repair are the effective bounds |
