@@ -26,3 +26,57 @@ Their entry validators gave up after 3 s, sent their backlog to a standby, and t
 **The cause was the cut.** It named runs of consecutive transactions, and at most 256 of them. Each duplicate or already final transaction ended a run. A new source gets everything that
 is not final again, so its first batches are full of such holes, and the block ended at the 256th, before the later lanes. The scenario's 1% of duplicates alone makes 125 holes a block.
 The simulator's cases had no duplicates, and those with 120 validators had a tenth of the transactions at ten times the size.
+
+## With one part for each batch
+
+All rows are single runs on 24 machines, at share width 6. Each commit had other machines, so rows of different commits are no comparison. None alternated with dab586e.
+
+| Commit | Case | Completed | Full p50 / p99, ms | Transaction p99 | CPU ms a block | Worst steal time |
+|---|---|---|---|---|---|---|
+| 240bcec | 1,000 validators, 25,000 a second, on new machines | All | 463 / 1,100 | 3,077 | 35.4 | 35% |
+| 809b501 | The same after 30 s of warm-up | All | 467 / 668 | 2,027 | 36.2 | 36% |
+| 240bcec | 1,000 a second | All | 401 / 494 | 961 | 9.9 | 52% |
+| 809b501 | Five regions, 1,000 validators, 1,000 a second | All | 349 / 434 | 964 | 9.9 | 38% |
+| 809b501 | Five regions, 1,500 validators, 10,000 a second | All | 434 / 527 | 1,577 | 21.9 | 31% |
+| 84a6089 | The same, on new machines | All | 487 / 649 | 1,773 | 23.7 | 37% |
+
+The first run on new machines was slow each time, with up to 50% steal time while the validators' memory grew. The hypervisor probably provides each page at its first use. That was not traced.
+
+At the peak, the hosts are half idle on average, but those with much steal time are nearly full. The profile is flat: SHA-256 has 3% of all samples, copies 2.2%, page faults 2%, and the allocator 1.5%.
+
+## The loss of a region
+
+`five-regions/region-loss.toml`. After the loss, the quorum needs 667 of about 775 validators, so the third slowest host sets the pace.
+
+| Commit | Validators | Completed | Timed out | Slowest round, ms | Note |
+|---|---|---|---|---|---|
+| 809b501 | 1,000 | 29% | 69% | Timeout | New machines, with rounds of 1.2 to 2.4 s before the loss. **No block was final for 23 s,** which the check reported |
+| 809b501 | 1,000 | 62% | 37% | 6,142 | Rounds were under 640 ms before the loss, and grew to the end |
+| 809b501 | 1,000 | 41% | 57% | Timeout | |
+| 809b501 | 500 | All | 0 | 994 | Up to 633 ms from 10 s after the loss |
+| 84a6089 | 1,000 | All | 0 | 1,839 | Other machines, one of them saturated. The last ten rounds had a median of 849 ms |
+
+Under 3% were refused, so admission did not see that overload. A client repeats a submission at another validator after 2 s, and again after 4 more. Sources put each copy into their lane,
+and the copies displaced new transactions. From 84a6089 on, the source of a limited lane drops them. In the simulator, with three copies on overloaded links, that raised the final transactions from 632 to 1,085.
+**On machines the one run with it does not prove that this was the cause.** The 23 s without a final block are not traced.
+
+## Ceremonies
+
+`doubling.toml` at share width 1. No run had a timeout, a missed slot or a refusal.
+
+| Commit | Activation | Full p50 before and during, ms | Full p99 | Worst steal time |
+|---|---|---|---|---|
+| 2fa03fa with lanes | None in 100 s | 387, 391 | 668 | 37% |
+| 240bcec | None in 150 s | 381, 412 | 788 | 50% |
+| 809b501 | None in 150 s | 356, 430 | 662 | 51% |
+| 84a6089 | 107 s | 366, 390 | 559 | 10% |
+
+In the first three, blocks carried about 185 KB of the ceremony. The first guess, a limit by the spread of stripes, changed nothing. The limit was four times the median size of the latest bodies, and most of those were small batches.
+
+`dkg` for 1,000 validators, 20 of them absent, took 133 s at 240bcec and 90 s at 84a6089.
+
+## Level saved
+
+At 240bcec it arrived 165 ms after level full at the median. A saved certificate waits for the sync of the next vote for eight times the duration of a sync, and that was the third highest of 16 samples.
+Waits for a core lengthen such samples, and 3.9 syncs a block showed that the wait rarely saved one. It now follows the median. With five regions at 809b501, the gap was 43 ms at the median and 96 at p99.
+That is another layout on other machines, so the gain is not established.
