@@ -41,9 +41,10 @@ the overloaded epochs, and seeds up to 5 the power cuts of all nodes during a ch
 | f7cdf008 | 11 | 7 | 30 ms | 95,692 | 968 | 27,802 | 7 | 0 |
 | 6a7ee164 | 12 | 7 | 0 | 33,656 | 359 | 9,080 | 3 | **1** |
 
-**The violation is open, and was seen once.** A joiner that was still a follower accepted a batch of ten consecutive nonces, which nobody resent.
+**The violation was seen once.** A joiner that was still a follower accepted a batch of ten consecutive nonces, which nobody resent.
 The first block of the next epoch has the last three before the first seven. The ending epoch was overloaded, and one validator was paused.
-Either the follower forwarded parts of the batch to two upstreams, or the handover reordered one validator's transactions. Neither was confirmed.
+Reading found a way to that result, and none in the handover. An upstream accepts the first seven and defers the others, then refuses those when it stops being ready or leaves the set.
+The follower sent only the refused ones to its next upstream, and no order holds between two validators. It now sends the whole batch. The logs do not confirm that this was the cause.
 
 The self-test detected all 39 mutations on the records of seeds 2 and 9. The histories omit Byzantine validators, packet loss, loads above a few hundred transfers a second, and the shipped clients.
 

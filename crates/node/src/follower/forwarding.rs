@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tiercert_api::{Admissions, Submission};
 use tiercert_client::Failure;
-use tiercert_types::{ClientId, Refusal};
+use tiercert_types::{ClientId, Refusal, Transaction};
 
 use crate::upstreams::Upstreams;
 
@@ -20,44 +20,83 @@ pub struct Forward {
 }
 
 impl Forward {
-    /// Tries `first_upstream`, and the next ones with the transactions that have failed. An overloaded one is not
-    /// bypassed, so that a client's transactions stay in order. No other refusal is passed on, since the upstream may lie.
+    /// Tries `first_upstream`, and then the next ones.
     pub async fn send_to_upstreams(self, upstreams: &Upstreams, first_upstream: usize) -> Admissions {
-        let Self { submissions, client } = self;
-        let (upstream_count, mut admissions) =
-            (upstreams.get_count(), vec![Err(Refusal::NoUpstream); submissions.len()]);
-        let start_time = Instant::now();
-        for offset in (0..upstream_count).take_while(|_| start_time.elapsed() < RETRY_PERIOD) {
-            let open = admissions
-                .iter_mut()
-                .zip(&submissions)
-                .filter(|(result, _)| **result == Err(Refusal::NoUpstream));
-            let (results, transactions): (Vec<_>, Vec<_>) =
-                open.map(|(result, submission)| (result, submission.transaction.clone())).unzip();
-            if transactions.is_empty() {
-                break;
-            }
-            let upstream = (first_upstream + offset) % upstream_count;
-            let convert_failure = |failure: Failure| {
-                tracing::debug!(upstream, %failure, "an upstream did not accept a submission");
-                if failure.get_code() == Some("overloaded") {
-                    Refusal::Overloaded
-                } else {
-                    Refusal::NoUpstream
-                }
-            };
-            match upstreams.forward_batch(upstream, &transactions, client).await {
-                Ok(answers) => {
-                    for (result, answer) in results.into_iter().zip(answers) {
-                        *result = answer.map_err(convert_failure);
-                    }
-                }
-                Err(failure) => {
-                    let refusal = convert_failure(failure);
-                    results.into_iter().for_each(|result| *result = Err(refusal));
-                }
-            }
+        let transactions =
+            Vec::from_iter(self.submissions.into_iter().map(|submission| submission.transaction));
+        let upstream_count = upstreams.get_count();
+        let indices = (0..upstream_count).map(|offset| (first_upstream + offset) % upstream_count);
+        forward_in_order(&transactions, indices, |index| {
+            upstreams.forward_batch(index, &transactions, self.client)
+        })
+        .await
+    }
+}
+
+/// No refusal but an overload is passed on, since the upstream may lie.
+fn convert_failure(upstream: usize, failure: &Failure) -> Refusal {
+    tracing::debug!(upstream, %failure, "an upstream did not accept a submission");
+    if failure.get_code() == Some("overloaded") { Refusal::Overloaded } else { Refusal::NoUpstream }
+}
+
+/// Calls `forward_batch` for one upstream after another, until `transactions` are accepted or one is overloaded.
+///
+/// Only the order at one validator is kept. So each upstream gets all transactions, also those that an earlier one has
+/// accepted, and an overloaded one is not bypassed.
+async fn forward_in_order<F: Future<Output = Result<Vec<Result<(), Failure>>, Failure>>>(
+    transactions: &[Transaction],
+    upstreams: impl Iterator<Item = usize>,
+    forward_batch: impl Fn(usize) -> F,
+) -> Admissions {
+    let (start_time, mut admissions) = (Instant::now(), vec![Err(Refusal::NoUpstream); transactions.len()]);
+    for upstream in upstreams.take_while(|_| start_time.elapsed() < RETRY_PERIOD) {
+        let answers =
+            forward_batch(upstream).await.unwrap_or_else(|failure| vec![Err(failure); transactions.len()]);
+        for (admission, answer) in
+            admissions.iter_mut().zip(answers).filter(|(admission, _)| admission.is_err())
+        {
+            *admission = answer.map_err(|failure| convert_failure(upstream, &failure));
         }
-        admissions
+        if admissions.contains(&Err(Refusal::Overloaded)) || !admissions.contains(&Err(Refusal::NoUpstream)) {
+            break;
+        }
+    }
+    admissions
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// Each of `answers` has one upstream's code for each of two transactions. Also returns the upstreams that were asked.
+    async fn forward_two(answers: &[[&str; 2]]) -> (Admissions, Vec<usize>) {
+        let transactions = vec![Transaction { payload: vec![1].into(), expires_at_ms: 0 }; 2];
+        let asked = RefCell::new(Vec::new());
+        let convert_code = |code: &str| match code {
+            "" => Ok(()),
+            _ => Err(Failure::Refused { code: code.into(), message: String::new() }),
+        };
+        let admissions = forward_in_order(&transactions, 0..answers.len(), |index| {
+            asked.borrow_mut().push(index);
+            std::future::ready(Ok(answers[index].map(convert_code).into()))
+        })
+        .await;
+        (admissions, asked.into_inner())
+    }
+
+    #[tokio::test]
+    async fn partly_accepted_batch_goes_whole_to_the_next_upstream() {
+        let result = forward_two(&[["", "syncing"], ["syncing", "syncing"], ["", ""], ["", ""]]).await;
+        assert_eq!(result, (vec![Ok(()), Ok(())], vec![0, 1, 2]));
+    }
+
+    #[tokio::test]
+    async fn accepted_transaction_stays_accepted_and_no_later_one_bypasses_an_overload() {
+        let result = forward_two(&[["", "syncing"], ["overloaded", "overloaded"], ["", ""]]).await;
+        assert_eq!(result, (vec![Ok(()), Err(Refusal::Overloaded)], vec![0, 1]));
+        let result = forward_two(&[["overloaded", "syncing"], ["", ""]]).await;
+        assert_eq!(result, (vec![Err(Refusal::Overloaded), Err(Refusal::NoUpstream)], vec![0]));
     }
 }
