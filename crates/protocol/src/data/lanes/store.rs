@@ -329,15 +329,15 @@ impl Store {
             && (own_bytes < max_bytes / source_count || own_bytes + other_bytes < max_bytes)
     }
 
-    /// Drops the oldest settled batches of the lanes that have the most, until the others are within the limits.
-    fn drop_settled_batches(&mut self, context: &Context) {
+    /// Drops the oldest settled batches of the lanes that have the most, until the others are within `max_bytes`.
+    fn drop_settled_batches(&mut self, max_bytes: usize, context: &Context) {
         let measure_lane = |lane: &Lane| {
             let settled = lane.batches.range(..lane.first_open).map(|(_, batch)| batch.get_memory_bytes());
             settled
                 .map(|byte_count| byte_count.max(get_holding_bytes(context) / MAX_SETTLED_BATCH_COUNT))
                 .sum::<usize>()
         };
-        while self.lanes.values().map(measure_lane).sum::<usize>() > get_holding_bytes(context)
+        while self.lanes.values().map(measure_lane).sum::<usize>() > max_bytes
             && let Some(lane) = self.lanes.values_mut().max_by_key(|lane| measure_lane(lane))
             && let Some((sequence, _)) = lane.batches.pop_first()
         {
@@ -347,7 +347,7 @@ impl Store {
 
     pub fn insert_batch(&mut self, signed: Arc<SignedBatchHeader>, assembly: Assembly, context: &Context) {
         let (header, id, now_us) = (&signed.header, signed.header.id, context.now.monotonic_us);
-        self.drop_settled_batches(context);
+        self.drop_settled_batches(get_holding_bytes(context), context);
         let lane = self.lanes.entry(id.source).or_default();
         lane.settle_below(header.first_open, context);
         lane.dropped_at_us = now_us + MAX_BATCH_AGE_US.max(context.timeouts.inclusion_us);
@@ -428,12 +428,18 @@ impl Store {
         let lacks_saved_block = chain.get_highest_saved() > chain.get_preliminary_height();
         self.lanes.retain(|_, lane| now_us < lane.dropped_at_us);
         self.equivocators.retain(|_, until_us| now_us < *until_us);
+        // Such a validator would not keep the blocks, so it only relays the stripes of the open batches.
+        let is_far_behind = chain.get_windows().is_far_behind();
+        if is_far_behind {
+            self.drop_settled_batches(0, context);
+        }
         for lane in self.lanes.values_mut() {
             lane.drop_old_batches(named_ids, now_us);
             lane.active.retain(|&sequence| {
                 let Some(batch) = lane.batches.get_mut(&sequence) else { return false };
                 let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
-                if batch.payload.is_none() && assembly.is_complete() {
+                let is_restorable = batch.payload.is_none() && assembly.is_complete();
+                if is_restorable && !is_far_behind {
                     batch.payload =
                         assembly.restore_payload(context, outbox).map(|bytes| Payload::decode(&bytes));
                     completed.extend(batch.payload.is_some().then_some(id));
@@ -459,7 +465,7 @@ impl Store {
                         context,
                     );
                 }
-                !batch.assembly.is_idle(context)
+                (is_restorable && is_far_behind) || !batch.assembly.is_idle(context)
             });
         }
         completed
