@@ -54,3 +54,13 @@ Three attempts left all four seeds at 20 Mbit/s unready: a lifetime of 5 s for t
 In one trace, 49 MB were missing. Another 20 MB came twice, because a block takes seconds on that link and the first timeouts are shorter. And 14 MB of stripes still arrived a minute
 after the pause, from the senders' TCP queues. Avoiding duplicates of every acknowledged request gained 2 to 7 s, but lets a silent peer hold back the lowest height, and was not kept.
 Next: let a pause drop the bulk messages that are queued for its peer.
+
+## The memory of a validator that is far behind
+
+It kept six blocks' worth of settled batches, each as stripes and as a payload, for blocks that it then dropped. The two process tests of its memory failed in some runs.
+
+| Rule while far behind | Growth with blocks of 2 MiB, of 30 MB allowed | With 8 MiB, of 101 MB |
+|---|---|---|
+| None | Up to 45 MB | Up to 132 MB |
+| No settled batch is kept, 8 runs | 6 to 28 | 11 to 71 |
+| And no payload is restored, 12 runs | 5 to 12 | 6 to 15 |

@@ -80,3 +80,14 @@ In the first three, blocks carried about 185 KB of the ceremony. The first guess
 At 240bcec it arrived 165 ms after level full at the median. A saved certificate waits for the sync of the next vote for eight times the duration of a sync, and that was the third highest of 16 samples.
 Waits for a core lengthen such samples, and 3.9 syncs a block showed that the wait rarely saved one. It now follows the median. With five regions at 809b501, the gap was 43 ms at the median and 96 at p99.
 That is another layout on other machines, so the gain is not established.
+
+## An hour of pruning
+
+Two further machines of 8 cores ran `pruning.toml` at 240bcec, because the development machine was never idle for an hour. Each ran once, and all transactions completed.
+
+| | Duration | Validator's disk, MB | RSS, MB | Full p50 / p99 / slowest, ms | CPU ms a block | Steal time |
+|---|---|---|---|---|---|---|
+| With pruning | 60 minutes | 752 to 765 | 91 to 100 | 164 / 384 / 643 | 62 | 5.3% |
+| Without | 20 minutes | 530 to 3,156 | 89 to 92 | 160 / 357 / 387 | 52 | 2.3% |
+
+49 of 7,200 rounds exceeded 1.1 times the p99 without pruning. The machines differed in steal time and in their time to sync, 1.3 against 0.8 ms, so the miss cannot be attributed to pruning.
