@@ -73,6 +73,9 @@ and the copies displaced new transactions. From 84a6089 on, the source of a limi
 
 In the first three, blocks carried about 185 KB of the ceremony. The first guess, a limit by the spread of stripes, changed nothing. The limit was four times the median size of the latest bodies, and most of those were small batches.
 
+At share width 6 the harness asked for 37 GB on each of 24 machines, which have 26. That refusal went unnoticed for 12 minutes, with the cluster idle. On 39 machines, 84a6089 then included 150 of 167 dealings
+in 585 s, where the run ended. That is about 0.5 MB a second, against 0.7 at width 1 and a limit of 1. The goal of 8 minutes needs 0.75. Why blocks stay below their limit is not traced.
+
 `dkg` for 1,000 validators, 20 of them absent, took 133 s at 240bcec and 90 s at 84a6089.
 
 ## Level saved
