@@ -78,3 +78,19 @@ the protocol threads' time did not grow. A vote waits for that write. The likely
 - Writing batches to the log before their cut. On real machines the prepare vote leaves about 20 ms after the block is built.
 - A smaller index. It grows by 0.7 MB a second for 77 s, and page faults were the third item of the real hosts' profile.
 - Early sums and early merges.
+
+## Against 0.4.0, at full length
+
+The unchanged `zaredo.toml` on an idle machine of 32 EPYC cores, alternately. Steal time was 2.3% in the first run of dab586e, and otherwise at most 0.1%.
+
+| | dab586e | d2f32c0 |
+|---|---|---|
+| Full p50, ms | 505, 456, 456 | **488, 486, 485** |
+| Full p99 | 2,054, 3,407, 3,941 | 1,669, 1,323, 1,521 |
+| Transaction p50 | 851, 788, 772 | 801, 791, 799 |
+| Missed slots | 4, 7, 7 | 2, 0, 2 |
+| Refused transactions | 31, 4,700, 5,167 | 15, 0, 143 |
+| CPU ms for a block, combining aside | 10.05, 9.47, 9.48 | **10.31, 10.16, 10.22** |
+| Mean sync, ms | 22, 24, 19 | 14, 14, 17 |
+
+Every run of d2f32c0 has rounds of 1.4 to 2.2 s, whereas two of three at 2fa03fa had a p99 under 600 ms. These runs were not traced, so [the disk's episodes](paced-periodic-work.md) are only the likely cause.
