@@ -34,6 +34,16 @@ impl Traces {
         self.record_height(header.get_height(), stage, now);
     }
 
+    /// Records that the block is valid now, and that its header arrived at the monotonic time `arrived_at_us`.
+    pub fn record_valid_block(&mut self, header: &Header, arrived_at_us: Option<u64>, now: Time) {
+        self.record_block(header, |trace| &mut trace.received_us, now);
+        if let Some(monotonic_us) = arrived_at_us {
+            let wall_us = now.wall_us.saturating_sub(now.monotonic_us.saturating_sub(monotonic_us));
+            let arrival = Time { monotonic_us, wall_us };
+            self.record_height(header.get_height(), |trace| &mut trace.proposal_us, arrival);
+        }
+    }
+
     pub fn record_height(&mut self, height: Height, stage: Stage, now: Time) {
         if let Some(trace) = self.traces.get_mut(&height) {
             let age_us = now.get_age_us(self.slots.get_time_ms(trace.slot));
@@ -59,5 +69,20 @@ impl Traces {
 
     pub fn to_vec(&self) -> Vec<BlockTrace> {
         self.traces.values().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arrival_of_the_header_counts_from_the_slot_and_is_recorded_once() {
+        let mut traces = Traces::new(SlotSchedule { origin_ms: 1000, interval_ms: 500 });
+        let header = Header { height: 1, slot: 2, ..Header::default() };
+        traces.record_valid_block(&header, Some(70_000), Time { monotonic_us: 100_000, wall_us: 2_120_000 });
+        traces.record_valid_block(&header, Some(90_000), Time { monotonic_us: 200_000, wall_us: 2_220_000 });
+        let trace = &traces.to_vec()[0];
+        assert_eq!((trace.proposal_us, trace.received_us), (Some(90_000), Some(120_000)));
     }
 }

@@ -584,7 +584,9 @@ impl Validator {
         let Self { chain, context, outbox, overlay, traces, .. } = self;
         self.agreement.poll(&self.proposals, chain, &mut self.log, context, outbox);
         if let Some(block) = self.agreement.get_valid_block(chain) {
-            traces.record_block(&block.header, |trace| &mut trace.received_us, context.now);
+            let arrived_at_us =
+                self.proposals.get_assembly(&block.header).map(|assembly| assembly.get_start_us());
+            traces.record_valid_block(&block.header, arrived_at_us, context.now);
         }
         while let Some(permit) = self.drain.take_permit(chain).or_else(|| self.agreement.take_permit()) {
             outbox.timers.start(0);

@@ -194,6 +194,9 @@ pub struct BlockTrace {
     pub height: u64,
     pub slot: Slot,
     pub proposer: u32,
+    /// The arrival of the signed header, with the first stripe.
+    pub proposal_us: Option<i64>,
+    /// The body is complete and valid.
     pub received_us: Option<i64>,
     pub prepare_sent_us: Option<i64>,
     pub prepared_us: Option<i64>,
