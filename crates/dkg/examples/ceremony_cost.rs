@@ -5,17 +5,8 @@
 //! It first runs all validators in one thread to record the blocks, which takes minutes for 1,000. It then starts
 //! itself again as validator 0, a dealer and a member of both sets, which replays the blocks alone.
 
-use std::{
-    env,
-    fs::{self, File},
-    io::{self, BufReader, BufWriter, Write},
-    path::Path,
-    process::Command,
-    sync::Arc,
-    time::Duration,
-};
+use std::{env, fs, io, path::Path, process::Command, sync::Arc, time::Duration};
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tiercert_crypto::{get_thread_cpu_time, testing::TestChain};
 use tiercert_dkg::{
@@ -24,7 +15,7 @@ use tiercert_dkg::{
 };
 use tiercert_types::{Epoch, EpochInfo, Header, Height};
 
-/// The path of the recorded blocks, in the measured process.
+/// The directory of the recorded blocks, in the measured process.
 const BLOCKS_VARIABLE: &str = "CEREMONY_COST_BLOCKS";
 const REPEAT_COUNT: usize = 3;
 
@@ -51,9 +42,12 @@ fn record_blocks(arguments: &Arguments, path: &Path) -> io::Result<()> {
         let byte_count: usize = cluster.blocks.iter().map(|(_, system_data)| system_data.len()).sum();
         println!("{step:?} after {} blocks and {:.1} MB", cluster.blocks.len(), byte_count as f64 / 1e6);
     }
-    let mut writer = BufWriter::new(File::create(path)?);
-    cluster.blocks.iter().try_for_each(|block| borsh::to_writer(&mut writer, block))?;
-    writer.flush()
+    let mut blocks = cluster.blocks.iter();
+    blocks.try_for_each(|block| fs::write(path.join(block.0.height.to_string()), borsh::to_vec(block)?))
+}
+
+fn read_block(directory: &Path, height: Height) -> io::Result<(Header, Bytes)> {
+    borsh::from_slice(&fs::read(directory.join(height.to_string()))?)
 }
 
 fn add_cpu_time<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
@@ -69,12 +63,13 @@ fn measure_replay(arguments: &Arguments, path: &Path) -> io::Result<()> {
     let mut participant =
         Participant::new(chain.vote_secrets[0].clone(), Some(chain.share_secrets[0].clone()))
             .with_dealing_seed(current.members[0].transport_key.0);
+    let directory = path.to_owned();
+    let read_system_data = move |height| read_block(&directory, height).map(|(_, system_data)| system_data);
     let mut ceremony = Ceremony::new(&chain.genesis, current, Checkpoint::new(Epoch::ZERO, Height(1)))
-        .with_spool(|| Ok(Box::new(tempfile::tempfile()?)));
-    let mut reader = BufReader::new(File::open(path)?);
+        .with_stored_blocks(Ceremony::CACHED_BYTES, read_system_data);
     let [mut public_time, mut private_time] = [Duration::ZERO; 2];
     while ceremony.get_next_epoch().is_none() {
-        let (header, system_data) = <(Header, Bytes)>::deserialize_reader(&mut reader)?;
+        let (header, system_data) = read_block(path, ceremony.get_next_height())?;
         add_cpu_time(&mut public_time, || ceremony.apply_block(&header, &system_data))?;
         add_cpu_time(&mut private_time, || participant.collect_chunks(&ceremony, &ELIGIBLE))?;
     }
@@ -104,12 +99,12 @@ fn main() -> io::Result<()> {
     if let Some(path) = env::var_os(BLOCKS_VARIABLE) {
         return measure_replay(&arguments, path.as_ref());
     }
-    let path = tempfile::NamedTempFile::new()?.into_temp_path();
-    record_blocks(&arguments, &path)?;
+    let directory = tempfile::tempdir()?;
+    record_blocks(&arguments, directory.path())?;
     for _ in 0..REPEAT_COUNT {
         let status = Command::new(env::current_exe()?)
             .args(env::args().skip(1))
-            .env(BLOCKS_VARIABLE, &path)
+            .env(BLOCKS_VARIABLE, directory.path())
             .status()?;
         assert!(status.success(), "the measured process ended with {status}");
     }

@@ -10,12 +10,13 @@ use crate::{
     approval::{Approvals, Proposal},
     change::Change,
     chunk::{Body, Chunk, decode_system_data},
+    dealers::WINDOW_BYTES,
     filter::{ChunkFilter, PartialContent},
     plan::Plan,
     progress::{Progress, Step},
     session::Session,
-    spool::Spool,
     status::{CeremonyStatus, ChangeStatus},
+    store::BlockSource,
 };
 
 /// The state from which a replay of the blocks from `next_height` on rebuilds a ceremony. It holds no secret, and
@@ -66,13 +67,11 @@ impl Checkpoint {
     }
 }
 
-type SpoolFactory = dyn Fn() -> io::Result<Box<dyn Spool>> + Send;
-
 /// The deterministic part of a change, which every node runs.
 pub struct Ceremony {
     is_development: bool,
     block_interval_ms: u64,
-    create_spool: Box<SpoolFactory>,
+    block_source: Option<BlockSource>,
     checkpoint: Checkpoint,
     pub(crate) state: ChunkFilter,
     /// Present together with `state.progress`.
@@ -80,11 +79,15 @@ pub struct Ceremony {
     /// Why the content of the started change is invalid.
     content_error: Option<String>,
     ready_height: Option<Height>,
-    /// An error of the spool has interrupted a block.
+    /// A failed read of a dealing has interrupted a block.
     is_poisoned: bool,
 }
 
 impl Ceremony {
+    /// A `max_cached_bytes` with which a ceremony without faults reads no block again: twice the dealings that are
+    /// requested at a time.
+    pub const CACHED_BYTES: usize = 2 * WINDOW_BYTES;
+
     /// Panics if `checkpoint` belongs to another epoch than `current`.
     pub fn new(genesis: &Genesis, current: Arc<EpochInfo>, checkpoint: Checkpoint) -> Self {
         assert_eq!(checkpoint.epoch, current.epoch, "the checkpoint must belong to the current epoch");
@@ -92,7 +95,7 @@ impl Ceremony {
         let mut ceremony = Self {
             is_development: genesis.development,
             block_interval_ms: genesis.block_interval_ms,
-            create_spool: Box::new(|| Ok(Box::new(io::Cursor::new(Vec::new())))),
+            block_source: None,
             checkpoint,
             state: ChunkFilter {
                 chain_id: genesis.chain_id,
@@ -111,15 +114,21 @@ impl Ceremony {
         ceremony
     }
 
-    /// Keeps the dealings of each change in a new result of `create_spool`, instead of in memory.
-    pub fn with_spool(self, create_spool: impl Fn() -> io::Result<Box<dyn Spool>> + Send + 'static) -> Self {
-        Self { create_spool: Box::new(create_spool), ..self }
+    /// Keeps only the latest `max_cached_bytes` of the dealings in memory. For the others, `read_system_data` gets the
+    /// height of a block that was applied.
+    pub fn with_stored_blocks(
+        self,
+        max_cached_bytes: usize,
+        read_system_data: impl Fn(Height) -> io::Result<Bytes> + Send + Sync + 'static,
+    ) -> Self {
+        let source = BlockSource { max_cached_bytes, read_system_data: Arc::new(read_system_data) };
+        Self { block_source: Some(source), ..self }
     }
 
     /// Applies the final block of this epoch at [`Self::get_next_height`], and panics for any other block.
     /// `system_data` may be any bytes.
     ///
-    /// Only the spool causes errors. Every later call then fails too: rebuild the ceremony from its checkpoint.
+    /// Only a stored block causes errors. Every later call then fails too: rebuild the ceremony from its checkpoint.
     pub fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> io::Result<()> {
         self.check_poison()?;
         let expected = (self.state.current.epoch, self.state.next_height);
@@ -208,7 +217,10 @@ impl Ceremony {
 
     fn check_poison(&self) -> io::Result<()> {
         if self.is_poisoned {
-            return Err(io::Error::other(format!("the spool failed in block {}", self.state.next_height)));
+            return Err(io::Error::other(format!(
+                "a failed read has interrupted block {}",
+                self.state.next_height
+            )));
         }
         Ok(())
     }
@@ -217,41 +229,35 @@ impl Ceremony {
         match (&*chunk.0, self.session.as_mut().zip(self.state.progress.as_mut())) {
             (Body::Approval(approval), _) => self.state.approvals.add_approval(approval),
             (Body::Content { hashes, index, bytes, .. }, _) => {
-                self.apply_content(hashes.len(), *index, bytes, header)?
+                self.apply_content(hashes.len(), *index, bytes, header)
             }
             (Body::Signed { envelope, .. }, Some((session, progress))) => {
                 session.apply_message(progress, envelope)?
             }
             (Body::Fragment { dealer, index, bytes, .. }, Some((session, progress))) => {
-                session.apply_fragment(progress, *dealer, *index, bytes)?;
+                session.store.insert_fragment((*dealer, *index), header.get_height(), bytes.clone());
+                session.record_fragment(progress, *dealer, *index)?;
             }
             (_, None) => unreachable!("only a running change needs {chunk:?}"),
         }
         Ok(())
     }
 
-    fn apply_content(
-        &mut self,
-        fragment_count: usize,
-        index: u32,
-        bytes: &Bytes,
-        header: &Header,
-    ) -> io::Result<()> {
+    fn apply_content(&mut self, fragment_count: usize, index: u32, bytes: &Bytes, header: &Header) {
         let fragments = &mut self.state.content.as_mut().expect("the fragment is needed").fragments;
         fragments.insert(index, bytes.clone());
         let Some(content) = self.state.content.take_if(|content| content.fragments.len() == fragment_count)
         else {
-            return Ok(());
+            return;
         };
         let content = Vec::from_iter(content.fragments.into_values()).concat();
         match self.create_plan(&content, header.compute_hash()).map(Arc::new) {
             Ok(plan) => {
-                self.session = Some(Session::new(plan.clone(), (self.create_spool)()?));
+                self.session = Some(Session::new(plan.clone(), self.block_source.clone()));
                 self.state.progress = Some(Progress::new(plan));
             }
             Err(cause) => self.content_error = Some(cause),
         }
-        Ok(())
     }
 
     fn create_plan(&self, content: &[u8], block_hash: Hash) -> Result<Plan, String> {

@@ -11,7 +11,7 @@ use tiercert_types::{Bitmap, Hash};
 use crate::{chunk::Rank, plan::Plan};
 
 /// The total size of the active dealings. It covers the blocks between a request and the dealer's first fragment.
-const WINDOW_BYTES: usize = 16 << 20;
+pub const WINDOW_BYTES: usize = 16 << 20;
 const MIN_WINDOW_DEALER_COUNT: usize = 4;
 /// One spare dealer is asked for this many required ones, so that a few absent dealers cost no timeout.
 const DEALERS_PER_SPARE: usize = 16;

@@ -22,8 +22,8 @@ mod plan;
 mod progress;
 mod roster;
 mod session;
-mod spool;
 mod status;
+mod store;
 mod submission;
 mod summary;
 #[cfg(feature = "testing")]
@@ -40,7 +40,6 @@ pub use fragments::FRAGMENT_BYTES;
 pub use participant::{Eligibility, Participant, ShareError};
 pub use progress::{FaultKind, Step};
 pub use roster::RosterEntry;
-pub use spool::Spool;
 pub use status::{CeremonyStatus, ChangeStatus, Fault, PartyStatus, ProposalStatus};
 pub use submission::Submission;
 pub use summary::{ChangeSummary, Difference, MemberSummary, RegionMargin};

@@ -48,7 +48,7 @@ pub enum ShareError {
     #[error("the derived share does not match the share_keys of the next epoch")]
     Mismatch,
     #[error("cannot read the dealings: {0}")]
-    Spool(#[from] io::Error),
+    Read(#[from] io::Error),
 }
 
 /// The public form of an own dealing. Its secrets are erased.

@@ -12,7 +12,7 @@ use crate::{
     fragments::hash_value,
     plan::Plan,
     progress::{FaultKind, Progress, Step},
-    spool::{DealingStore, Spool},
+    store::{BlockSource, DealingStore},
 };
 
 type Dealing<'a> = (Rank, &'a Arc<VerifiedManifest>);
@@ -36,11 +36,11 @@ fn hash_dealings(dealings: &[Dealing<'_>]) -> Hash {
 }
 
 impl Session {
-    pub fn new(plan: Arc<Plan>, spool: Box<dyn Spool>) -> Self {
+    pub fn new(plan: Arc<Plan>, source: Option<BlockSource>) -> Self {
         Self {
             running_sum: (plan.key_action != KeyAction::KeepShares)
                 .then(|| CommitmentSum::new(plan.get_layout())),
-            store: DealingStore::new(plan, spool),
+            store: DealingStore::new(plan, source),
             checked_sum: None,
             masks: BTreeMap::new(),
             masked_secret: None,
@@ -69,14 +69,8 @@ impl Session {
         Ok(())
     }
 
-    pub fn apply_fragment(
-        &mut self,
-        progress: &mut Progress,
-        rank: Rank,
-        index: u32,
-        bytes: &[u8],
-    ) -> io::Result<()> {
-        self.store.write_fragment(rank, index, bytes)?;
+    /// `store` must have the fragment.
+    pub fn record_fragment(&mut self, progress: &mut Progress, rank: Rank, index: u32) -> io::Result<()> {
         let Some(manifest) = progress.dealers.record_fragment(rank, index) else { return Ok(()) };
         let Some(commitments) = self.store.read_commitments(rank, &manifest)? else {
             reject_dealing(progress, rank);

@@ -127,11 +127,11 @@ fn measure_dkg(
     Ok(DkgResult { validators, absent_count, share_width, chain_id, duration_s })
 }
 
-/// Returns what the dealings occupy in one validator's log and temporary file.
+/// Returns what the dealings occupy in one validator's log.
 fn estimate_disk_bytes(validator_count: usize, share_width: usize) -> u64 {
     let evaluation_count =
         (tiercert_types::get_fault_bound(validator_count) + 1) * validator_count * share_width;
-    (2 * evaluation_count * tiercert_crypto::ceremony::EVALUATION_BYTES) as u64
+    (evaluation_count * tiercert_crypto::ceremony::EVALUATION_BYTES) as u64
 }
 
 fn build_command(

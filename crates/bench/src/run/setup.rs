@@ -138,14 +138,14 @@ fn build_application(plan: &Plan, base_port: Option<u16>) -> Option<ApplicationS
     Some(ApplicationSpec { base_port, ..plan.scenario.get_application_spec()? })
 }
 
-/// Returns what the f+1 dealings of each change occupy. A node keeps them in its log, and in a temporary file.
+/// Returns what the f+1 dealings of each change occupy in a node's log, with the incomplete ones.
 fn estimate_ceremony_bytes(plan: &Plan, share_width: usize) -> f64 {
     let evaluation_counts = plan
         .rosters
         .members
         .array_windows()
         .map(|[old, new]| (get_fault_bound(old.len()) + 1) * (old.len() + new.len()) * share_width);
-    (2 * evaluation_counts.sum::<usize>() * EVALUATION_BYTES) as f64
+    (evaluation_counts.sum::<usize>() * EVALUATION_BYTES) as f64 * 1.05
 }
 
 /// Returns what the log of a node that is no archive may grow to. An application or a fault can hold its pruning back.

@@ -141,7 +141,9 @@ impl Cluster {
         );
         for node in self.nodes.iter_mut().filter(|node| node.is_online) {
             chunks.extend(
-                node.participant.collect_chunks(&self.ceremony, &node.eligibility).expect("the spool works"),
+                node.participant
+                    .collect_chunks(&self.ceremony, &node.eligibility)
+                    .expect("the dealings are readable"),
             );
         }
         chunks.sort_by_key(Chunk::get_id);
@@ -156,7 +158,7 @@ impl Cluster {
     }
 
     pub fn append_block(&mut self, header: Header, system_data: Bytes) {
-        self.ceremony.apply_block(&header, &system_data).expect("the spool works");
+        self.ceremony.apply_block(&header, &system_data).expect("the dealings are readable");
         self.blocks.push((header, system_data));
         self.submissions.retain(|submission| !submission.is_finished(&self.ceremony));
     }

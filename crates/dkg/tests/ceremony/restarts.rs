@@ -1,9 +1,14 @@
 //! Restarts, the recovery of a share, and local failures.
 
-use std::os::unix::fs::FileExt;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
+use bytes::Bytes;
 use tiercert_dkg::{
-    Ceremony, Change, Checkpoint, ChunkKind, Participant, ShareError, Step, encode_system_data,
+    Ceremony, Change, Checkpoint, ChunkKind, FRAGMENT_BYTES, Participant, ShareError, Step,
+    encode_system_data,
     testing::{Cluster, Defect, ELIGIBLE},
 };
 use tiercert_types::{Epoch, Height};
@@ -90,28 +95,76 @@ fn pending_approvals_need_no_replay() {
     assert_next_epoch_certifies(&mut cluster);
 }
 
+/// Replays the blocks of `cluster` into a ceremony that reads its dealings through `edit_system_data`.
+fn replay_with_stored_blocks(
+    cluster: &Cluster,
+    max_cached_bytes: usize,
+    edit_system_data: impl Fn(Bytes) -> Bytes + Send + Sync + 'static,
+) -> Ceremony {
+    let (blocks, current) = (cluster.blocks.clone(), cluster.ceremony.get_current_epoch().clone());
+    let mut ceremony = Ceremony::new(&cluster.genesis, current, Checkpoint::new(Epoch::ZERO, Height(1)))
+        .with_stored_blocks(max_cached_bytes, move |height| {
+            Ok(edit_system_data(blocks[height.0 as usize - 1].1.clone()))
+        });
+    for (header, system_data) in &cluster.blocks {
+        ceremony.apply_block(header, system_data).unwrap();
+    }
+    ceremony
+}
+
 #[test]
-fn a_damaged_spool_stops_its_node_and_selects_no_other_outcome() {
+fn stored_blocks_yield_the_same_exclusions_and_shares_with_any_cache_size() {
+    let mut cluster = Cluster::new(7, 1, 12);
+    // A dealing then has two fragments.
+    cluster.start_change(&Change { share_width: 15, ..cluster.create_change(2..12) });
+    cluster.run_until(Step::Deal);
+    let abandoned_attempt = cluster.get_forger(2).create_dealing(None);
+    cluster.append_chunks(&abandoned_attempt[..2]);
+    publish_faulty_dealings(&mut cluster, &[Defect::WrongConstant, Defect::OversizedPlaintext { index: 5 }]);
+    cluster.run_until(Step::Ready);
+    assert_eq!(list_faults(&cluster).len(), 2);
+    for max_cached_bytes in [0, 3 * FRAGMENT_BYTES, Ceremony::CACHED_BYTES] {
+        let has_read = Arc::new(AtomicBool::new(false));
+        let read_flag = has_read.clone();
+        let ceremony = replay_with_stored_blocks(&cluster, max_cached_bytes, move |system_data| {
+            read_flag.store(true, Ordering::Relaxed);
+            system_data
+        });
+        assert_eq!(ceremony.get_status(), cluster.ceremony.get_status());
+        assert_eq!(ceremony.get_next_epoch(), cluster.ceremony.get_next_epoch());
+        for node in &cluster.nodes[2..] {
+            Participant::new(node.vote_secret.clone(), None).derive_share(&ceremony).unwrap();
+        }
+        assert_eq!(has_read.load(Ordering::Relaxed), max_cached_bytes < Ceremony::CACHED_BYTES);
+    }
+}
+
+#[test]
+fn a_damaged_block_stops_its_node_and_selects_no_other_outcome() {
     let mut cluster = Cluster::new(7, 2, 12);
-    let file = tempfile::tempfile().unwrap();
-    let (spool, current) = (file.try_clone().unwrap(), cluster.ceremony.get_current_epoch().clone());
-    cluster.ceremony = Ceremony::new(&cluster.genesis, current, Checkpoint::new(Epoch::ZERO, Height(1)))
-        .with_spool(move || Ok(Box::new(spool.try_clone()?)));
     cluster.start_change(&cluster.create_change(2..12));
     cluster.run_until(Step::Deal);
     publish_faulty_dealings(&mut cluster, &[Defect::WrongConstant]);
     cluster.run_until(Step::Attest);
     let (header, system_data) =
         (cluster.create_header(), encode_system_data(&cluster.collect_chunks(), usize::MAX));
-    file.write_all_at(&[0; 1000], 0).unwrap();
+    let is_damaged = Arc::new(AtomicBool::new(false));
+    let damage_flag = is_damaged.clone();
+    cluster.ceremony = replay_with_stored_blocks(&cluster, 0, move |system_data| {
+        // A block with fragments ends with a ciphertext, so all its chunks still decode.
+        let mut bytes = Vec::from(system_data);
+        *bytes.last_mut().unwrap() ^= u8::from(damage_flag.load(Ordering::Relaxed));
+        bytes.into()
+    });
+    is_damaged.store(true, Ordering::Relaxed);
 
-    let mut participant = Participant::new(cluster.nodes[2].vote_secret.clone(), None);
+    let mut participant = Participant::new(cluster.nodes[11].vote_secret.clone(), None);
     assert!(
         participant.collect_chunks(&cluster.ceremony, &ELIGIBLE).unwrap_err().to_string().contains("damaged")
     );
     assert!(cluster.ceremony.apply_block(&header, &system_data).is_err());
-    assert!(cluster.ceremony.apply_block(&header, &[]).unwrap_err().to_string().contains("the spool failed"));
-    assert!(matches!(participant.derive_share(&cluster.ceremony), Err(ShareError::Spool(_))));
+    assert!(cluster.ceremony.apply_block(&header, &[]).unwrap_err().to_string().contains("a failed read"));
+    assert!(matches!(participant.derive_share(&cluster.ceremony), Err(ShareError::Read(_))));
 
     cluster.ceremony = cluster.replay_from(cluster.ceremony.get_checkpoint().clone());
     assert_next_epoch_certifies(&mut cluster);

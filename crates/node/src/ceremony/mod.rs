@@ -1,5 +1,6 @@
 //! The `ceremony` thread: it evaluates the changes of the validator set in the final blocks, and takes part in them.
 
+mod blocks;
 mod epochs;
 mod files;
 mod mailbox;
@@ -15,6 +16,7 @@ use tiercert_types::{Block, Epoch, EpochInfo};
 use tokio::sync::oneshot;
 
 pub use self::{
+    blocks::attach_stored_blocks,
     epochs::{find_dealing_epoch, read_epoch},
     files::CeremonyFiles,
     mailbox::NodeCondition,

@@ -14,6 +14,7 @@ use tiercert_storage::Reader;
 use tiercert_types::{ApplicationState, Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use super::{
+    blocks::attach_stored_blocks,
     epochs::{find_dealing_epoch, read_epoch},
     files::CeremonyFiles,
     mailbox::{Mailbox, NodeCondition},
@@ -142,8 +143,7 @@ impl<'a> Runner<'a> {
         let ((info, first_height), files) = (resources.read_epoch(epoch)?, &resources.files);
         mailbox.modify_state(|state| state.derived_epoch = state.derived_epoch.max(Some(epoch)));
         let create_checkpoint = || Checkpoint::new(epoch, resources.skip_old_blocks(first_height));
-        let (checkpoint, directory) =
-            (files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint), files.config.data_dir.clone());
+        let checkpoint = files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint);
         Ok(Self {
             resources,
             mailbox,
@@ -156,8 +156,11 @@ impl<'a> Runner<'a> {
             submission: None,
             stored_checkpoint_height: checkpoint.next_height,
             checkpoint_phase: rand::random_range(0..CHECKPOINT_BLOCK_COUNT),
-            ceremony: Ceremony::new(&resources.genesis, info, checkpoint)
-                .with_spool(move || Ok(Box::new(tempfile::tempfile_in(&directory)?))),
+            ceremony: attach_stored_blocks(
+                Ceremony::new(&resources.genesis, info, checkpoint),
+                &resources.reader,
+                files,
+            ),
             needs_update: true,
             draft_id: None,
             logged_step: None,
@@ -247,9 +250,7 @@ impl<'a> Runner<'a> {
     }
 
     fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> Result<()> {
-        self.ceremony
-            .apply_block(header, system_data)
-            .context("cannot use the temporary file of the dealings")?;
+        self.ceremony.apply_block(header, system_data).context("cannot read a dealing")?;
         // A joiner has no validator before the first block, which an earlier update could reach.
         self.needs_update |= !system_data.is_empty() || header.get_height() == self.first_height;
         let (checkpoint, is_ready) =
@@ -274,7 +275,7 @@ impl<'a> Runner<'a> {
     fn store_share(&mut self, epoch: Epoch) -> Result<()> {
         match self.participant.as_mut().map(|participant| participant.derive_share(&self.ceremony)) {
             Some(Ok(share)) => self.resources.files.write_share(&share)?,
-            Some(Err(error @ ShareError::Spool(_))) => return Err(error.into()),
+            Some(Err(error @ ShareError::Read(_))) => return Err(error.into()),
             None | Some(Err(ShareError::NotMember)) => {}
             Some(Err(error)) => tracing::error!(%epoch, "this validator has no threshold share: {error}"),
         }

@@ -16,7 +16,7 @@ use tiercert_dkg::{Ceremony, Checkpoint};
 use tiercert_storage::Reader;
 use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, EpochStart, Genesis, Hash, Height};
 
-use crate::ceremony::{CeremonyFiles, find_dealing_epoch, read_epoch};
+use crate::ceremony::{CeremonyFiles, attach_stored_blocks, find_dealing_epoch, read_epoch};
 
 /// The copies are read again at this interval, which finds damage.
 const CHECK_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -172,9 +172,8 @@ impl CeremonyKeeper {
         checkpoint: &Checkpoint,
         next_start: &EpochStart,
     ) -> Result<()> {
-        let directory = self.files.config.data_dir.clone();
-        let mut ceremony = Ceremony::new(&self.genesis, info.clone(), checkpoint.clone())
-            .with_spool(move || Ok(Box::new(tempfile::tempfile_in(&directory)?)));
+        let ceremony = Ceremony::new(&self.genesis, info.clone(), checkpoint.clone());
+        let mut ceremony = attach_stored_blocks(ceremony, &self.reader, &self.files);
         for height in checkpoint.next_height.iter_through(next_start.last_header.get_height()) {
             let block = self
                 .files
