@@ -688,7 +688,10 @@ impl Validator {
         self.system_data.poll(predict_block_limit, chain, context, outbox);
         self.proposals.poll(self.fetcher.stripe_pause.is_active(), chain, context, outbox);
         self.overlay.prepare_next_views(
-            || self.transactions.lanes.list_peers(chain, context),
+            || {
+                [self.transactions.lanes.list_peers(chain, context), self.system_data.list_peers(chain)]
+                    .concat()
+            },
             chain,
             context,
             outbox,

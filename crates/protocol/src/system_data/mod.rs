@@ -26,6 +26,7 @@ use crate::{
     interface::CeremonyUpdate,
     message::{Hop, Message},
     overlay::{context::Context, outbox::Outbox},
+    schedule::CONNECT_AHEAD_VIEWS,
 };
 
 /// Above it, only this validator's own chunks are added. The ceremony requests a quarter of it at a time.
@@ -137,6 +138,15 @@ impl SystemData {
         let included_ids = self.collect_included_ids(parent, chain);
         let entries = self.entries.iter().filter(|(id, _)| !included_ids.contains(id));
         encode_system_data(entries.map(|(_, entry)| &entry.chunk), max_bytes)
+    }
+
+    /// Returns the proposers to which this validator will offer fragments. A connection that opens with the offer takes
+    /// several round trips, and delivers it to a distant proposer after its slot.
+    pub fn list_peers(&self, chain: &Chain) -> Vec<ValidatorIndex> {
+        let is_forwarder = (self.entries.iter())
+            .any(|(id, entry)| id.kind == ChunkKind::Fragment && entry.offered_view.is_some());
+        let offsets = (1..CONNECT_AHEAD_VIEWS).filter(|_| is_forwarder);
+        offsets.map(|offset| chain.get_proposer(chain.get_view() + offset)).collect()
     }
 
     /// `predict_block_limit` returns the size of a body that the links carry within a view.

@@ -6,7 +6,7 @@ use tiercert_dkg::{
     Change, ChunkBatch, Step, decode_system_data,
     testing::{Cluster, Forger},
 };
-use tiercert_protocol::{CeremonyUpdate, Hop, Input, Message};
+use tiercert_protocol::{CeremonyUpdate, Hop, Input, LaneMessage, Message};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Simulation, Violation};
 use tiercert_types::{ClientId, Level, ValidatorIndex};
 
@@ -24,17 +24,27 @@ struct Run {
 
 impl Run {
     fn start(share_width: usize) -> Result<Self, Violation> {
-        let mut cluster = Cluster::new(OLD_COUNT, 1, NEW_COUNT);
-        let change =
-            Change { share_width, min_attestations: Some(16), ..cluster.create_change(0..NEW_COUNT) };
+        Self::start_with_config(Config::new(OLD_COUNT), share_width)
+    }
+
+    /// The change adds as many validators to the set of `config` as to the default one.
+    fn start_with_config(config: Config, share_width: usize) -> Result<Self, Violation> {
+        let old_count = config.regions.len();
+        let new_count = old_count + NEW_COUNT - OLD_COUNT;
+        let mut cluster = Cluster::new(old_count, 1, new_count);
+        let change = Change {
+            share_width,
+            min_attestations: Some(new_count - 4),
+            ..cluster.create_change(0..new_count)
+        };
         cluster.submissions =
-            (0..OLD_COUNT).map(|node| cluster.get_forger(node).approve_unchecked(&change)).collect();
-        Ok(Self { simulation: start_cluster(Config::new(OLD_COUNT))?, cluster, delayed_updates: Vec::new() })
+            (0..old_count).map(|node| cluster.get_forger(node).approve_unchecked(&change)).collect();
+        Ok(Self { simulation: start_cluster(config)?, cluster, delayed_updates: Vec::new() })
     }
 
     fn apply_next_block(&mut self) -> TestResult {
         let Self { simulation, cluster, delayed_updates } = self;
-        let block_count = cluster.blocks.len();
+        let (block_count, old_count) = (cluster.blocks.len(), simulation.processes.len());
         simulation.wait_until("a block is final", 20 * SECOND, |simulation| {
             simulation.get_chain().len() > block_count
         })?;
@@ -45,16 +55,19 @@ impl Run {
         }
         let (ceremony, filter) = (&cluster.ceremony, cluster.ceremony.get_filter());
         for (index, node) in cluster.nodes.iter_mut().enumerate() {
-            let mut own_chunks = node.participant.collect_chunks(ceremony, &node.eligibility).unwrap();
+            let mut own_chunks = match node.is_online {
+                true => node.participant.collect_chunks(ceremony, &node.eligibility).unwrap(),
+                false => Vec::new(),
+            };
             let submissions = cluster
                 .submissions
                 .iter()
                 .filter(|submission| submission.get_approval().validator.as_usize() == index);
             own_chunks.extend(submissions.flat_map(|submission| submission.collect_chunks(ceremony)));
-            if index >= OLD_COUNT {
+            if index >= old_count {
                 for batch in filter.split_into_batches(own_chunks) {
                     simulation.inject_input(
-                        OLD_COUNT - 2,
+                        old_count - 2,
                         Input::RelayedChunks { client: ClientId(index as u64), batch },
                     );
                 }
@@ -128,6 +141,41 @@ fn check_block_sizes(payload_bytes: usize) -> TestResult {
         sizes.iter().all(|&size| size <= 500_000)
             && sizes.iter().filter(|&&size| size >= 450_000).count() >= 5
     );
+    run.simulation.finish()
+}
+
+/// The dealers are all in the farthest region, and a connection to a proposer takes up to 750 ms to open.
+#[test]
+fn distant_dealers_fill_the_blocks_over_open_connections_and_transactions_stay_in_offers() -> TestResult {
+    let mut run = Run::start_with_config(Config { models_connections: true, ..Config::new(100) }, 45)?;
+    // Eight dealers are active, as in a doubling of 500 validators at share width 6.
+    run.cluster
+        .nodes
+        .iter_mut()
+        .enumerate()
+        .for_each(|(index, node)| node.is_online = (92..100).contains(&index));
+    let step_blocks = |run: &mut Run, block_count: usize| {
+        (0..block_count).try_for_each(|_| {
+            for process in (0..100).step_by(10) {
+                let transaction = run.simulation.create_transaction(250, 60_000);
+                assert_eq!(run.simulation.submit(process, &transaction), Some(Ok(())));
+                run.simulation.run_for(30 * MILLISECOND)?;
+            }
+            run.apply_next_block()
+        })
+    };
+    run.run_until(Step::Deal, 20 * SECOND)?;
+    step_blocks(&mut run, 9)?;
+    run.simulation.take_usage();
+    let batches = record_messages(&mut run.simulation, |_, message| {
+        matches!(message, Message::Lane(LaneMessage::Stripes(_))).then_some(())
+    });
+    step_blocks(&mut run, 6)?;
+    let sizes = Vec::from_iter(run.cluster.blocks.iter().map(|(_, system_data)| system_data.len()));
+    let usage = run.simulation.take_usage().by_kind["Chunks"];
+    println!("{sizes:?}, {usage:?}, {} stripes of batches", batches.borrow().len());
+    assert!(sizes.iter().rev().take(6).all(|&size| size >= 450_000));
+    assert_eq!((usage.handshakes, batches.borrow().len()), (0, 0));
     run.simulation.finish()
 }
 

@@ -163,7 +163,7 @@ impl Lanes {
         self.store.settle_batches(block, chain, context);
         self.intake.record_final(block, &self.store, context);
         self.source.record_final(
-            block.body.len(),
+            block.body.len() - block.get_system_data().len(),
             context.config.slots.get_time_ms(block.header.slot),
             chain,
             context,
