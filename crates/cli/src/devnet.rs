@@ -16,8 +16,7 @@ use tiercert_devnet::{
     ApplicationSpec, Cluster, ClusterSpec, DevnetDirectory, Error, Layout, MAX_FOLLOWER_COUNT, PortRange,
     check_resources, fetch_diagnostics, fetch_status, is_hangup_ignored,
 };
-use tiercert_types::ValidatorIndex;
-use tiercert_types::{State, Status};
+use tiercert_types::{ApplicationState, State, Status, ValidatorIndex};
 use tracing::{info, warn};
 
 use crate::{
@@ -247,7 +246,7 @@ fn supervise_cluster(cluster: &mut Cluster, json: bool, is_interrupted: &AtomicB
     loop {
         match cluster.wait_until_saving(START_TIMEOUT, is_interrupted) {
             Ok(unready_indices) if unready_indices.is_empty() => break,
-            Ok(unready_indices) => break warn!("validators {unready_indices:?} are not ready yet"),
+            Ok(unready_indices) => break warn_about_unready(cluster.get_layout(), &unready_indices),
             Err(Error::Interrupted) => return Ok(()),
             Err(Error::Exited(exit)) => {
                 if cluster.get_running_indices().len() < cluster.get_layout().genesis.threshold {
@@ -275,6 +274,15 @@ fn supervise_cluster(cluster: &mut Cluster, json: bool, is_interrupted: &AtomicB
         thread::sleep(POLL_INTERVAL);
     }
     Ok(())
+}
+
+/// `indices` must not be empty.
+fn warn_about_unready(layout: &Layout, indices: &[u32]) {
+    let (index, node) = (indices[0], layout.get_node(indices[0]));
+    let state = fetch_status(&node.api_url).and_then(|status| Some(status.application?.state));
+    let cause = state.filter(|&state| state != ApplicationState::Ready);
+    let cause = cause.map(|state| format!(", and the application of {index} {state}")).unwrap_or_default();
+    warn!("validators {indices:?} are not ready yet{cause}: see {}", node.log.display());
 }
 
 fn print_instructions(layout: &Layout, api_url: &str) -> anyhow::Result<()> {

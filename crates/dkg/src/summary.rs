@@ -200,7 +200,15 @@ impl fmt::Display for ChangeSummary {
         if self.renumbered_count > 0 {
             write!(formatter, "\nValidators with a new index: {}", self.renumbered_count)?;
         }
-        for Difference { key, old, new } in &self.differences {
+        // A genesis has no encryption keys, so the first change lists one for each validator.
+        let (first_keys, differences): (Vec<_>, Vec<_>) = self
+            .differences
+            .iter()
+            .partition(|own| own.key.ends_with(".encryption_key") && own.old.is_null());
+        if !first_keys.is_empty() {
+            write!(formatter, "\nValidators with their first encryption key: {}", first_keys.len())?;
+        }
+        for Difference { key, old, new } in differences {
             write!(formatter, "\n{key}: {old} -> {new}")?;
         }
         self.regions.iter().try_for_each(|RegionMargin { region, margin, .. }| {

@@ -62,10 +62,10 @@ Joins: validator 3 "x" at x:1 in "c", vote key {:.32}
 Joins: validator 4 "y" at y:1 in "d", vote key {:.32}
 Leaves: validator 0 at host-0:9000 in "a", vote key {:.32}
 Validators with a new index: 3
+Validators with their first encryption key: 1
 share_width: 2 -> 1
 shard_size: 32 -> 8
 validators[2].address: "host-3:9000" -> "moved:1"
-validators[2].encryption_key: null -> "{}"
 validators[2].name: "" -> "Bank"
 validators[2].region: "a" -> "b"
 Margin after the loss of "a": -1
@@ -76,9 +76,10 @@ Margin after the loss of "d": 0"#,
         change.roster[3].vote_key,
         change.roster[4].vote_key,
         chain.current.members[0].vote_key,
-        moved.encryption_key.unwrap(),
     );
     assert_eq!(summary.to_string(), expected);
+    let key_difference = summary.differences.iter().find(|own| own.key == "validators[2].encryption_key");
+    assert_eq!(key_difference.unwrap().new, moved.encryption_key.unwrap().to_string());
     let warnings = Vec::from_iter(summary.regions.iter().filter_map(RegionMargin::format_warning));
     assert_eq!(warnings, [r#"region "a" holds 2 validators, more than f = 1: its loss halts the chain"#]);
 }

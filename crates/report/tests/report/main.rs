@@ -472,7 +472,8 @@ fn a_report_with_every_section_is_written_for_the_browser_test() {
     let directory = std::env::var("TIERCERT_REPORT_DIRECTORY").expect("TIERCERT_REPORT_DIRECTORY is set");
     let mut distributed =
         [500, 1000].map(|size| distribute_run(create_run(size, Batch, 1, 3000, |_| 380.0), 24));
-    distributed[1].hosts[3].steal_fraction = Some(0.43);
+    distributed[1].hosts[3].steal_fraction = Some(0.432);
+    distributed[1].resources.host_saturated = true;
     let renamed = rename_run(create_steady_run(Serial, 20_000.0), MARKUP_NAME);
     write_runs(
         directory.as_ref(),
