@@ -60,6 +60,7 @@ Bugs:
 - [share-checking](share-checking.md)
 - [vector-arithmetic](vector-arithmetic.md): the cost of pairings and point operations
 - [secrets](secrets.md): keeping them out of freed memory and the vector arithmetic
+- [where-the-time-goes](where-the-time-goes.md): each phase of a round on 24 machines, beside the limit
 - [cpu-roofline](cpu-roofline.md): a validator's CPU time for one block
 - [cpu-at-the-peak](cpu-at-the-peak.md): from 25,000 transactions a second on, and the cost of lanes at the ordinary load
 - [critical-path-cpu](critical-path-cpu.md)
