@@ -7,7 +7,7 @@ use crate::padding::{Block, INITIAL_STATE, ROUND_CONSTANTS, count_blocks};
 pub const LANE_COUNT: usize = 16;
 
 /// A group that fills fewer lanes on average is left to the SHA instructions.
-const MIN_USED_LANES: usize = 8;
+pub const MIN_USED_LANES: usize = 8;
 
 /// The last vector of a message may extend this far beyond its blocks.
 const SPARE_BLOCK_COUNT: usize = 1;
@@ -49,8 +49,17 @@ impl LaneHasher {
         // SAFETY: `self` proves that the processor has the target features.
         unsafe {
             write_padded_group(group, &mut self.blocks, stride);
-            Some(hash_padded(&self.blocks, stride, &block_counts))
+            Some(hash_padded(&self.blocks, stride, max_count, &block_counts))
         }
+    }
+
+    /// Returns the digests of 16 padded `messages`.
+    pub fn hash_blocks<const COUNT: usize>(
+        &self,
+        messages: &[[Block; COUNT]; LANE_COUNT],
+    ) -> [[u8; 32]; LANE_COUNT] {
+        // SAFETY: `self` proves that the processor has the target features.
+        unsafe { hash_padded(messages.as_flattened(), COUNT, COUNT, &[COUNT as u32; LANE_COUNT]) }
     }
 }
 
@@ -150,16 +159,21 @@ fn run_rounds(mut variables: [__m512i; 8], mut words: [__m512i; 16]) -> [__m512i
     variables
 }
 
-/// The message of lane k is `block_counts[k]` blocks from index `k * stride`.
+/// The message of lane k is `block_counts[k]` blocks from index `k * stride`, and at most `max_count`.
 #[target_feature(enable = "avx512f,avx512bw")]
-fn hash_padded(blocks: &[Block], stride: usize, block_counts: &[u32; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
+fn hash_padded(
+    blocks: &[Block],
+    stride: usize,
+    max_count: usize,
+    block_counts: &[u32; LANE_COUNT],
+) -> [[u8; 32]; LANE_COUNT] {
     // SAFETY: both types are 64 bytes of plain integers.
     let block_counts = unsafe { transmute::<[u32; LANE_COUNT], __m512i>(*block_counts) };
     let (mut rows, mut state) = ([_mm512_setzero_si512(); LANE_COUNT], [_mm512_setzero_si512(); 8]);
     for (vector, word) in state.iter_mut().zip(INITIAL_STATE) {
         *vector = _mm512_set1_epi32(word.cast_signed());
     }
-    for index in 0..stride - SPARE_BLOCK_COUNT {
+    for index in 0..max_count {
         for (lane, row) in rows.iter_mut().enumerate() {
             // SAFETY: both types are 64 bytes of plain integers.
             *row = unsafe { transmute::<Block, __m512i>(blocks[lane * stride + index]) };

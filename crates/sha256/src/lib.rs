@@ -4,15 +4,13 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 #[cfg(target_arch = "x86_64")]
+mod groups;
+#[cfg(target_arch = "x86_64")]
 mod padding;
 #[cfg(target_arch = "x86_64")]
 mod sha_extensions;
 
 use sha2::{Digest, Sha256};
-
-/// This many messages are sorted by their length together, so that those of one group end in the same round.
-#[cfg(target_arch = "x86_64")]
-const WINDOW_LENGTH: usize = 256;
 
 /// Returns the digest of the concatenation of `parts`.
 pub fn hash_message(parts: &[&[u8]]) -> [u8; 32] {
@@ -24,74 +22,37 @@ pub fn hash_message(parts: &[&[u8]]) -> [u8; 32] {
 }
 
 /// Returns [`hash_message`] of each of `messages`.
-#[cfg(not(target_arch = "x86_64"))]
 pub fn hash_messages<'a, const PART_COUNT: usize>(
     messages: impl Iterator<Item = [&'a [u8]; PART_COUNT]>,
 ) -> Vec<[u8; 32]> {
+    #[cfg(target_arch = "x86_64")]
+    return groups::Hashers::detect().hash_messages(messages);
+    #[cfg(not(target_arch = "x86_64"))]
     messages.map(|parts| hash_message(&parts)).collect()
 }
 
-/// Returns [`hash_message`] of each of `messages`.
-#[cfg(target_arch = "x86_64")]
-pub fn hash_messages<'a, const PART_COUNT: usize>(
-    messages: impl Iterator<Item = [&'a [u8]; PART_COUNT]>,
+/// Likewise for the nodes of a Merkle tree: each message is `prefix` and one or two digests.
+pub fn hash_nodes<'a, const CHILD_COUNT: usize>(
+    prefix: u8,
+    nodes: impl Iterator<Item = [&'a [u8; 32]; CHILD_COUNT]>,
 ) -> Vec<[u8; 32]> {
-    hash_with(messages, avx512::LaneHasher::detect(), sha_extensions::PairHasher::detect())
-}
-
-#[cfg(target_arch = "x86_64")]
-fn hash_with<'a, const PART_COUNT: usize>(
-    mut messages: impl Iterator<Item = [&'a [u8]; PART_COUNT]>,
-    mut lane_hasher: Option<avx512::LaneHasher>,
-    mut pair_hasher: Option<sha_extensions::PairHasher>,
-) -> Vec<[u8; 32]> {
-    let mut digests = Vec::with_capacity(messages.size_hint().0);
-    let (mut window, mut keys) = (Vec::new(), Vec::new());
-    loop {
-        window.clear();
-        window.extend(messages.by_ref().take(WINDOW_LENGTH));
-        if window.is_empty() {
-            return digests;
-        }
-        // The number of blocks and the index, as one integer.
-        keys.clear();
-        keys.extend(
-            window
-                .iter()
-                .enumerate()
-                .map(|(index, parts)| padding::count_blocks(parts) * WINDOW_LENGTH + index),
-        );
-        keys.sort_unstable();
-        let first_index = digests.len();
-        digests.resize(first_index + window.len(), [0; 32]);
-        let outputs = &mut digests[first_index..];
-        for group in keys.chunks(avx512::LANE_COUNT) {
-            let inputs = group.iter().map(|key| &window[key % WINDOW_LENGTH]);
-            if let Some(lanes) = lane_hasher.as_mut().and_then(|hasher| hasher.hash_group(inputs)) {
-                group.iter().zip(lanes).for_each(|(key, digest)| outputs[key % WINDOW_LENGTH] = digest);
-                continue;
-            }
-            for pair in group.chunks(2) {
-                if let (Some(hasher), &[first, second]) = (&mut pair_hasher, pair) {
-                    let (first, second) = (first % WINDOW_LENGTH, second % WINDOW_LENGTH);
-                    [outputs[first], outputs[second]] = hasher.hash_pair([&window[first], &window[second]]);
-                } else {
-                    for index in pair.iter().map(|key| key % WINDOW_LENGTH) {
-                        outputs[index] = hash_message(&window[index]);
-                    }
-                }
-            }
-        }
-    }
+    #[cfg(target_arch = "x86_64")]
+    return groups::Hashers::detect().hash_nodes(prefix, nodes);
+    #[cfg(not(target_arch = "x86_64"))]
+    nodes.map(|children| hash_message(&[&[prefix], children.map(|child| *child).as_flattened()])).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_digests(count: u32) -> Vec<[u8; 32]> {
+        Vec::from_iter((0..count).map(|index| hash_message(&[&index.to_be_bytes()])))
+    }
+
     #[test]
     fn digests_match_sha2_for_all_paddings_and_mixed_lengths() {
-        let data = Vec::from_iter((0..4096_u32).flat_map(|index| hash_message(&[&index.to_be_bytes()])));
+        let data = create_digests(4096).concat();
         for base_length in (0..300).chain([4000, 65_536]) {
             for (count, length_step) in [(0, 0), (1, 0), (16, 0), (27, 1), (35, 13), (32, 700), (530, 9)] {
                 let messages = Vec::from_iter((0..count).map(|index| {
@@ -102,14 +63,28 @@ mod tests {
                 let description = format!("{count} from length {base_length}");
                 assert_eq!(hash_messages(messages.iter().copied()), expected, "{description}");
                 #[cfg(target_arch = "x86_64")]
-                for pair_hasher in [sha_extensions::PairHasher::detect(), None] {
-                    assert_eq!(
-                        hash_with(messages.iter().copied(), None, pair_hasher),
-                        expected,
-                        "{description}"
-                    );
+                for mut hashers in groups::Hashers::list_without_lanes() {
+                    assert_eq!(hashers.hash_messages(messages.iter().copied()), expected, "{description}");
                 }
             }
+        }
+    }
+
+    fn check_nodes<const CHILD_COUNT: usize>(digests: &[[u8; 32]]) {
+        let nodes = digests.as_chunks::<CHILD_COUNT>().0;
+        let expected = Vec::from_iter(nodes.iter().map(|node| hash_message(&[&[9], node.as_flattened()])));
+        assert_eq!(hash_nodes(9, nodes.iter().map(<[_; _]>::each_ref)), expected);
+        #[cfg(target_arch = "x86_64")]
+        for hashers in groups::Hashers::list_without_lanes() {
+            assert_eq!(hashers.hash_nodes(9, nodes.iter().map(<[_; _]>::each_ref)), expected);
+        }
+    }
+
+    #[test]
+    fn digests_of_nodes_match_sha2_for_any_count() {
+        for count in 0..100 {
+            check_nodes::<1>(&create_digests(count));
+            check_nodes::<2>(&create_digests(count));
         }
     }
 }

@@ -26,8 +26,13 @@ impl PairHasher {
             blocks.resize(count_blocks(parts), [0; _]);
             write_padded(parts, blocks);
         }
+        self.hash_blocks([&self.blocks[0], &self.blocks[1]])
+    }
+
+    /// Returns the digests of two padded `messages`.
+    pub fn hash_blocks(&self, messages: [&[Block]; 2]) -> [[u8; 32]; 2] {
         // SAFETY: `self` proves that the processor has the target features.
-        unsafe { hash_padded(&self.blocks) }
+        unsafe { hash_padded(messages) }
     }
 }
 
@@ -73,10 +78,10 @@ fn compress_blocks<const COUNT: usize>(states: [State; COUNT], blocks: [&Block; 
 }
 
 #[target_feature(enable = "sha,sse4.1")]
-fn hash_padded(messages: &[Vec<Block>; 2]) -> [[u8; 32]; 2] {
+fn hash_padded(messages: [&[Block]; 2]) -> [[u8; 32]; 2] {
     let [a, b, c, d, e, f, g, h] = INITIAL_STATE.map(u32::cast_signed);
     let mut states = [[_mm_set_epi32(a, b, e, f), _mm_set_epi32(c, d, g, h)]; 2];
-    for (first, second) in messages[0].iter().zip(&messages[1]) {
+    for (first, second) in messages[0].iter().zip(messages[1]) {
         states = compress_blocks(states, [first, second]);
     }
     let common_count = messages[0].len().min(messages[1].len());

@@ -1,23 +1,29 @@
 //! The Merkle tree of RFC 6962, with transaction ids as leaves.
 
-use crate::Hash;
+use tiercert_sha256::hash_nodes;
+
+use crate::{ByteArray, Hash};
+
+const LEAF_PREFIX: u8 = 0;
+const PARENT_PREFIX: u8 = 1;
 
 fn encode_leaf(id: &Hash) -> [&[u8]; 2] {
-    [&[0], &id.0]
+    [&[LEAF_PREFIX], &id.0]
 }
 
 fn encode_children<'a>(left: &'a Hash, right: &'a Hash) -> [&'a [u8]; 3] {
-    [&[1], &left.0, &right.0]
+    [&[PARENT_PREFIX], &left.0, &right.0]
 }
 
 pub(crate) fn compute_leaves(ids: &[Hash]) -> Vec<Hash> {
-    Hash::compute_all(ids.iter().map(encode_leaf))
+    hash_nodes(LEAF_PREFIX, ids.iter().map(|id| [&id.0])).into_iter().map(ByteArray).collect()
 }
 
 /// Hashes adjacent pairs. An unpaired last node moves up unchanged, which yields the tree of RFC 6962.
 fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
     let (pairs, unpaired) = level.as_chunks();
-    let mut parents = Hash::compute_all(pairs.iter().map(|[left, right]| encode_children(left, right)));
+    let digests = hash_nodes(PARENT_PREFIX, pairs.iter().map(|[left, right]| [&left.0, &right.0]));
+    let mut parents = Vec::from_iter(digests.into_iter().map(ByteArray));
     parents.extend(unpaired);
     parents
 }
