@@ -1,13 +1,14 @@
 //! The heights of recently included transactions.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    hash::Hasher,
-};
+use std::{collections::BTreeMap, hash::BuildHasher};
+
+use hashbrown::{HashTable, hash_table::Entry};
 
 use crate::{Block, Genesis, Hash, Height, MAX_BLOCK_EXPIRY_MS};
 
 const BUCKET_MS: u64 = 1000;
+/// A full bucket gets this fraction more memory than it is expected to need.
+const GROWTH_DIVISOR: usize = 16;
 
 /// The hasher of tables whose keys are transaction ids. It has a random seed, but is weaker than SipHash against keys
 /// with a chosen structure. Ids are SHA-256 digests, so nobody can give them one.
@@ -19,14 +20,60 @@ pub type IdHasher = foldhash::fast::RandomState;
 #[derive(PartialEq, Eq)]
 struct IdPrefix([u32; 4]);
 
-impl std::hash::Hash for IdPrefix {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(self.0.iter().fold(0, |bits, &word| bits << 32 | u128::from(word)));
+impl IdPrefix {
+    #[inline]
+    fn compute_hash(&self, hasher: &IdHasher) -> u64 {
+        hasher.hash_one(self.0.iter().rfold(0, |bits, &word| bits << 32 | u128::from(word)))
     }
 }
 
 /// The low 32 bits of a height. The retained heights span far fewer, so the latest height supplies the other bits.
 type ShortHeight = u32;
+
+/// The transactions of one second of expiry. An insertion writes at random only into `positions`, which has a quarter of
+/// the memory and so causes a quarter of the cache misses.
+#[derive(Default)]
+struct Bucket {
+    entries: Vec<(IdPrefix, ShortHeight)>,
+    positions: HashTable<u32>,
+}
+
+impl Bucket {
+    /// Makes room for `added_count` entries, and for `expected_length` in all.
+    fn reserve(&mut self, added_count: usize, expected_length: usize, hasher: &IdHasher) {
+        let Self { entries, positions } = self;
+        let count = expected_length.saturating_sub(entries.len()).max(added_count);
+        if entries.capacity() < entries.len() + added_count {
+            entries.reserve_exact(count + (entries.len() + count) / GROWTH_DIVISOR);
+        }
+        positions.reserve(count, |&position| entries[position as usize].0.compute_hash(hasher));
+    }
+
+    #[inline]
+    fn insert(&mut self, prefix: IdPrefix, height: ShortHeight, hasher: &IdHasher) {
+        let Self { entries, positions } = self;
+        let get_prefix = |&position: &u32| &entries[position as usize].0;
+        match positions.entry(
+            prefix.compute_hash(hasher),
+            |position| *get_prefix(position) == prefix,
+            |position| get_prefix(position).compute_hash(hasher),
+        ) {
+            Entry::Occupied(entry) => entries[*entry.get() as usize].1 = height,
+            Entry::Vacant(entry) => {
+                entry.insert(entries.len() as u32);
+                entries.push((prefix, height));
+            }
+        }
+    }
+
+    #[inline]
+    fn get_height(&self, prefix: &IdPrefix, hasher: &IdHasher) -> Option<ShortHeight> {
+        let get_entry = |&position: &u32| &self.entries[position as usize];
+        let position =
+            self.positions.find(prefix.compute_hash(hasher), |position| get_entry(position).0 == *prefix);
+        position.map(|position| get_entry(position).1)
+    }
+}
 
 /// Maps the ids in final blocks to their heights, until [`TransactionIndex::RETENTION_MS`] after expiry.
 ///
@@ -34,11 +81,13 @@ type ShortHeight = u32;
 /// eviction drops a whole group. Eviction follows slot time, never the local clock.
 #[derive(Default)]
 pub struct TransactionIndex {
-    buckets: BTreeMap<u64, HashMap<IdPrefix, ShortHeight, IdHasher>>,
+    buckets: BTreeMap<u64, Bucket>,
+    hasher: IdHasher,
     /// The slot time of each inserted block after the horizon, and of the last one at or before it.
     slot_times_ms: BTreeMap<Height, u64>,
 }
 
+#[inline]
 fn get_prefix(id: &Hash) -> IdPrefix {
     let (words, _) = id.0.as_chunks();
     IdPrefix(std::array::from_fn(|index| u32::from_le_bytes(words[index])))
@@ -67,8 +116,10 @@ impl TransactionIndex {
         for group in entries.chunk_by(|first, second| first.0 == second.0) {
             let capacity = self.predict_bucket_length(group[0].0, group.len());
             let bucket = self.buckets.entry(group[0].0).or_default();
-            bucket.reserve(capacity.saturating_sub(bucket.len()).max(group.len()));
-            bucket.extend(group.iter().map(|(_, id)| (get_prefix(id), block.header.height as ShortHeight)));
+            bucket.reserve(group.len(), capacity, &self.hasher);
+            for (_, id) in group {
+                bucket.insert(get_prefix(id), block.header.height as ShortHeight, &self.hasher);
+            }
         }
         self.slot_times_ms.insert(block.header.get_height(), slot_time_ms);
         let horizon_ms = self.get_horizon_ms();
@@ -85,7 +136,8 @@ impl TransactionIndex {
     /// entries reserve little, so that scattered expiries take no memory.
     fn predict_bucket_length(&self, key: u64, added_count: usize) -> usize {
         const MAX_FACTOR: usize = 16;
-        let recent_lengths = self.buckets.range(key.saturating_sub(2)..key).map(|(_, bucket)| bucket.len());
+        let recent_lengths =
+            self.buckets.range(key.saturating_sub(2)..key).map(|(_, bucket)| bucket.entries.len());
         recent_lengths.max().unwrap_or(0).min(MAX_FACTOR * added_count)
     }
 
@@ -114,11 +166,12 @@ impl TransactionIndex {
             && last_height >= height
     }
 
+    #[inline]
     pub fn get_height(&self, id: &Hash, expires_at_ms: u64) -> Option<Height> {
         self.buckets
             .get(&(expires_at_ms / BUCKET_MS))?
-            .get(&get_prefix(id))
-            .map(|&height| self.expand_height(height))
+            .get_height(&get_prefix(id), &self.hasher)
+            .map(|height| self.expand_height(height))
     }
 
     /// As [`TransactionIndex::get_height`] when the expiry is unknown, at one lookup per group.
@@ -127,8 +180,8 @@ impl TransactionIndex {
         self.buckets
             .values()
             .rev()
-            .find_map(|bucket| bucket.get(&prefix))
-            .map(|&height| self.expand_height(height))
+            .find_map(|bucket| bucket.get_height(&prefix, &self.hasher))
+            .map(|height| self.expand_height(height))
     }
 
     fn expand_height(&self, short_height: ShortHeight) -> Height {
