@@ -92,6 +92,6 @@ impl Client {
             });
             checked.collect()
         };
-        self.endpoints.request_any(submit).await
+        self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, submit).await
     }
 }

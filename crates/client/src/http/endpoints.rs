@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     EndpointError, Error, Failure, Options,
+    overload::Overloads,
     race::RaceSchedule,
     timing::Timing,
     transport::{Endpoint, Pools, fetch_json, fetch_large_json},
@@ -82,6 +83,7 @@ pub struct Endpoints {
     pub(super) preferred_index: Arc<AtomicUsize>,
     /// The time that the latest submission waited at the endpoint that proved it.
     pub(super) proof_latency: Arc<Mutex<Duration>>,
+    overloads: Arc<Overloads>,
     pub(super) pools: Arc<Pools>,
     download_lag: Arc<Mutex<DownloadLag>>,
     pub(super) chain_id: Option<Hash>,
@@ -114,6 +116,7 @@ impl Endpoints {
             timing,
             preferred_index: Arc::default(),
             proof_latency: Arc::default(),
+            overloads: Arc::default(),
             pools,
             download_lag: Arc::default(),
             race_schedule: Arc::default(),
@@ -205,6 +208,41 @@ impl Endpoints {
         retry_policy: Option<RetryPolicy<'_>>,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
+        self.run_attempts(first_hedge_delay, total_bytes, retry_policy, None, request).await
+    }
+
+    /// Likewise for a submission. [`Overloads`] limits the endpoints that it gets after a 429 or a hedge delay.
+    pub(super) async fn submit_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        first_hedge_delay: Duration,
+        retry_policy: Option<RetryPolicy<'_>>,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Served<T>, Error> {
+        self.run_attempts(
+            first_hedge_delay,
+            &AtomicUsize::new(0),
+            retry_policy,
+            Some(&self.overloads),
+            request,
+        )
+        .await
+    }
+
+    async fn run_attempts<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        first_hedge_delay: Duration,
+        total_bytes: &AtomicUsize,
+        retry_policy: Option<RetryPolicy<'_>>,
+        overloads: Option<&Overloads>,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Served<T>, Error> {
+        // The next endpoint after a 429 or a hedge delay.
+        let select_next = |remaining: &VecDeque<usize>, errors: &[EndpointError]| match overloads {
+            Some(overloads) => {
+                overloads.select_endpoint(remaining.iter().copied(), retry_policy.map_or(errors, |_| &[]))
+            }
+            None => remaining.front().copied(),
+        };
         let mut remaining: VecDeque<_> = self.iter_indices().collect();
         let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::<EndpointError>::new());
         let mut backoffs = HashMap::<usize, Backoff>::new();
@@ -240,6 +278,8 @@ impl Endpoints {
                         return Ok(Served { value, endpoint_index });
                     }
                     Err(failure) => {
+                        let is_overload =
+                            overloads.is_some_and(|overloads| overloads.record_failure(endpoint_index, &failure));
                         errors.retain(|error| error.endpoint_index != endpoint_index);
                         errors.push(self.create_error(endpoint_index, failure));
                         if let Some(should_retry) = retry_policy {
@@ -247,7 +287,10 @@ impl Endpoints {
                             backoffs.insert(endpoint_index, Backoff::new(backoffs.get(&endpoint_index)));
                             remaining.push_back(endpoint_index);
                         }
-                        remaining.front().copied()
+                        match is_overload {
+                            true => select_next(&remaining, &errors).or(retry_policy.map(|_| endpoint_index)),
+                            false => remaining.front().copied(),
+                        }
                     }
                 },
                 index = self.find_substitute(latest_index, remaining.iter().copied(), substitute_delay), if can_start => Some(index),
@@ -259,7 +302,7 @@ impl Endpoints {
                         }
                     }
                     hedge_delay = hedge_delay.saturating_mul(2);
-                    remaining.front().copied()
+                    select_next(&remaining, &errors)
                 }
             };
         }

@@ -17,6 +17,7 @@ mod lag;
 mod liveness;
 mod options;
 mod outcome;
+mod overload;
 mod race;
 mod redaction;
 mod replication;

@@ -1,9 +1,6 @@
 //! Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
-use std::{
-    sync::atomic::AtomicUsize,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -63,13 +60,14 @@ impl Client {
             id: Hash,
         }
         let expected = compute_checked_id(transaction)?;
-        let submission = self.endpoints.request_any(|index| async move {
-            let Accepted { id } = self.post_transaction(index, transaction, None).await?;
-            if id != expected {
-                return Err(Failure::Invalid(format!("expected id {expected}, received {id}")));
-            }
-            Ok(id)
-        });
+        let submission =
+            self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, |index| async move {
+                let Accepted { id } = self.post_transaction(index, transaction, None).await?;
+                if id != expected {
+                    return Err(Failure::Invalid(format!("expected id {expected}, received {id}")));
+                }
+                Ok(id)
+            });
         match submission.await {
             Err(Error::Endpoints(errors))
                 if errors.iter().any(|error| is_possibly_expired(transaction, &error.failure)) =>
@@ -168,7 +166,7 @@ impl Client {
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
-            .request_with_hedging(hedge_delay, &AtomicUsize::new(0), retry_policy, |index| async move {
+            .submit_with_hedging(hedge_delay, retry_policy, |index| async move {
                 let start = Instant::now();
                 let proof = self
                     .post_transaction(index, transaction, Some(level))

@@ -75,6 +75,26 @@ async fn a_frozen_endpoint_delays_no_retry_of_a_submission() {
 }
 
 #[tokio::test]
+async fn refused_submissions_go_only_to_endpoints_that_were_not_overloaded() {
+    let behaviors: [_; 6] = array::from_fn(|_| Behavior::Refusing(429, "overloaded"));
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_options());
+    let transaction = build_transaction(1, 0);
+    for _ in 0..5 {
+        client.try_submit_and_wait(&transaction, Level::Full).await.unwrap_err();
+        client.submit(&transaction).await.unwrap_err();
+    }
+    assert_eq!(
+        count_requests(&endpoints, "/v1/transactions"),
+        10 + 5,
+        "each endpoint after the first gets one"
+    );
+    // The first endpoint cannot keep a submission from the others for long.
+    endpoints[5].set_behavior(Behavior::Honest);
+    let served = client.submit_and_wait(&transaction, Level::Full, LONG_TIMEOUT).await.unwrap();
+    assert_eq!(served.endpoint_index, 5);
+}
+
+#[tokio::test]
 async fn a_frozen_endpoint_delays_no_retry_of_a_block() {
     let (chain, behaviors) = (build_chain(1), [Behavior::Overloaded, Behavior::Silent]);
     let (client, _endpoints) = start_endpoints(&chain, behaviors, get_probing_options());
