@@ -511,7 +511,7 @@ impl Ledger {
     /// As [`Self::load_block`], for the header and the body. It relies on the log's checksums, and hashes nothing.
     pub(crate) fn load_body(&self, height: Height) -> Result<(Header, Bytes)> {
         if let Some(block) = self.get_recent_block(height) {
-            return Ok((block.header.clone(), block.body.clone()));
+            return Ok((block.header.clone(), block.body.to_bytes()));
         }
         let encoded = Bytes::from(require_stored(height, self.reader.read_final_encoded(height))?);
         let mut remaining = &encoded[..];

@@ -29,7 +29,7 @@ impl BlockJob {
     /// Rule 1. `decided_last_commit` has no votes, because the signers of a certificate differ between nodes.
     pub fn build_request(&self, chain_id: &Hash) -> RequestFinalizeBlock {
         let ApplicationBlock { block, slot_time_ms, proposer_key } = &self.input;
-        let payloads = block.iter_entries().map(|(payload, _)| block.body.slice_ref(payload));
+        let payloads = block.get_transactions().into_iter().map(|transaction| transaction.payload);
         RequestFinalizeBlock {
             txs: if self.is_skipped { Vec::new() } else { payloads.collect() },
             decided_last_commit: Some(CommitInfo::default()),

@@ -68,7 +68,7 @@ impl Equivocator {
             ..Proposal::for_whole_block(&block, original.proofs.clone())
         };
         proposal.signature = self.scheme.sign_digest(&proposal.compute_digest(&self.chain.chain_id));
-        (block.header, Message::from_stripe(Arc::new(proposal), 0, block.body))
+        (block.header, Message::from_stripe(Arc::new(proposal), 0, block.body.to_bytes()))
     }
 
     /// Returns a third of the other validators, of other regions if possible.

@@ -52,7 +52,11 @@ pub struct BlockParts {
 
 impl From<&Block> for BlockParts {
     fn from(block: &Block) -> Self {
-        Self { header: block.header.clone(), metadata: block.metadata.to_vec(), body: block.body.to_vec() }
+        Self {
+            header: block.header.clone(),
+            metadata: block.metadata.to_vec(),
+            body: block.body.to_bytes().into(),
+        }
     }
 }
 
@@ -121,10 +125,11 @@ impl<C> Proposal<C> {
 
     /// Returns an unsigned proposal whose only stripe is the body of `block`.
     pub fn for_whole_block(block: &Block, proofs: Vec<C>) -> Self {
+        let body = block.body.to_bytes();
         Self {
             header: block.header.clone(),
             metadata: block.metadata.clone(),
-            layout: StripeLayout::new(&block.body, 1, std::slice::from_ref(&block.body)),
+            layout: StripeLayout::new(&body, 1, std::slice::from_ref(&body)),
             transits: Vec::new(),
             absent: None,
             evidence: Vec::new(),

@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Commitments, EntryRun, Epoch, Hash, Height, Slot, Transaction, ValidatorIndex, View,
+    BlockBody, Commitments, EntryRun, Epoch, Hash, Height, Slot, Transaction, ValidatorIndex, View,
     entry_list::take_entry, merkle::UpperTree, transaction::encode_id_message,
 };
 
@@ -88,7 +88,7 @@ pub struct Block {
     pub metadata: Bytes,
     pub commitments: Commitments,
     /// The encoded transactions, and then any system data after its marker.
-    pub body: Bytes,
+    pub body: BlockBody,
     pub transaction_ids: Vec<Hash>,
     /// A walk over `body` would miss the processor's cache for each of these.
     expiries_ms: Vec<u64>,
@@ -103,6 +103,26 @@ fn encode_body<'a>(transactions: impl Iterator<Item = &'a Transaction> + Clone) 
     let mut body = Vec::new();
     Block::append_transactions(&mut body, transactions);
     body.into()
+}
+
+/// A body shares a buffer of which it takes this percentage, so that its length also bounds the memory that it retains.
+const MIN_SHARED_PERCENT: usize = 90;
+
+/// Concatenates `runs` and `system_data`.
+fn join_runs(runs: &[EntryRun], system_data: &[u8]) -> BlockBody {
+    let mut body = BlockBody::default();
+    for group in runs.chunk_by(|first, second| std::ptr::eq(first.buffer, second.buffer)) {
+        let (buffer, slices) = (group[0].buffer, group.iter().map(|run| run.bytes));
+        if 100 * slices.clone().map(<[u8]>::len).sum::<usize>() >= MIN_SHARED_PERCENT * buffer.len() {
+            slices.for_each(|slice| body.push_part(buffer.slice_ref(slice)));
+        } else {
+            body.push_part(Vec::from_iter(slices).concat().into());
+        }
+    }
+    if !system_data.is_empty() {
+        body.push_part([&SYSTEM_DATA_MARKER, system_data].concat().into());
+    }
+    body
 }
 
 /// [`PartialBody::append`] hashes once this many bytes are new: enough to fill the vector lanes, and still in the cache.
@@ -151,7 +171,7 @@ impl Entries {
             header,
             metadata,
             commitments,
-            body,
+            body: body.into(),
             transaction_ids,
             expiries_ms,
             upper_tree,
@@ -202,31 +222,31 @@ impl Block {
     ) -> Self {
         let (body, mut entries) = (encode_body(Vec::from_iter(transactions).into_iter()), Entries::default());
         entries.scan_body(&body);
-        Self::seal_body(header, metadata, body, UpperTree::new(&entries.ids), entries)
+        Self::seal_body(header, metadata, body.into(), UpperTree::new(&entries.ids), entries)
     }
 
     /// As [`Block::seal`], for the concatenation of `runs`. `metadata` must commit to `system_data`.
     pub fn seal_runs(header: Header, metadata: Bytes, runs: &[EntryRun], system_data: &[u8]) -> Self {
         let length = runs.iter().map(|run| run.bytes.len()).sum();
-        let mut body = Vec::with_capacity(length + SYSTEM_DATA_MARKER.len() + system_data.len());
-        runs.iter().for_each(|run| body.extend_from_slice(run.bytes));
-        if !system_data.is_empty() {
-            body.put_slice(&SYSTEM_DATA_MARKER);
-            body.put_slice(system_data);
-        }
         let leaves = Vec::from_iter(runs.iter().map(|run| run.leaves)).concat();
         let entries = Entries {
             length,
             ids: Vec::from_iter(runs.iter().map(|run| run.ids)).concat(),
             expiries_ms: Vec::from_iter(runs.iter().map(|run| run.expiries_ms)).concat(),
         };
-        Self::seal_body(header, metadata, body.into(), UpperTree::from_leaves(leaves), entries)
+        Self::seal_body(
+            header,
+            metadata,
+            join_runs(runs, system_data),
+            UpperTree::from_leaves(leaves),
+            entries,
+        )
     }
 
     fn seal_body(
         mut header: Header,
         metadata: Bytes,
-        body: Bytes,
+        body: BlockBody,
         upper_tree: UpperTree,
         entries: Entries,
     ) -> Self {
@@ -256,7 +276,7 @@ impl Block {
 
     /// The messages of a change of the validator set, which are no transactions.
     pub fn get_system_data(&self) -> Bytes {
-        self.body.slice(self.body.len().min(self.entries_length + SYSTEM_DATA_MARKER.len())..)
+        self.body.slice(self.entries_length + SYSTEM_DATA_MARKER.len()..self.body.len())
     }
 
     /// Checks `metadata` and `body` against `header`.
@@ -277,7 +297,7 @@ impl Block {
 
     /// Iterates over `(payload, expires_at_ms)` without copying.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        Self::decode_entries(&self.body)
+        self.body.get_parts().iter().flat_map(|part| Self::decode_entries(part))
     }
 
     /// Likewise for a run of whole entries of a body.
@@ -292,7 +312,7 @@ impl Block {
     }
 
     pub fn get_transactions(&self) -> Vec<Transaction> {
-        Self::decode_transactions(&self.body).collect()
+        self.body.get_parts().iter().flat_map(Self::decode_transactions).collect()
     }
 
     /// The inverse of [`Block::decode_transactions`].
@@ -325,7 +345,7 @@ impl Block {
 
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(&self.header, &self.metadata[..], &self.body[..]), writer)
+        BorshSerialize::serialize(&(&self.header, &self.metadata[..], &self.body), writer)
     }
 }
 
@@ -370,7 +390,7 @@ mod tests {
         for part_bytes in [1, 13, 12_288, 1 << 20] {
             let build_block = |total_bytes| {
                 let mut body = PartialBody::default();
-                block.body.chunks(part_bytes).for_each(|part| body.append(part, total_bytes));
+                block.body.to_bytes().chunks(part_bytes).for_each(|part| body.append(part, total_bytes));
                 body.build_block(block.header.clone(), Bytes::new())
             };
             assert_eq!(build_block(block.body.len()).as_ref(), Ok(&block));
@@ -400,6 +420,25 @@ mod tests {
         assert_eq!(Block::seal_runs(Header::default(), Bytes::new(), &runs, &[]), expected);
     }
 
+    #[test]
+    fn body_shares_a_buffer_only_if_it_takes_nearly_all_of_it() {
+        let transactions = Vec::from_iter(
+            (0..100).map(|expires_at_ms| Transaction { payload: vec![7; 88].into(), expires_at_ms }),
+        );
+        let encoded = Block::encode_transactions(&transactions);
+        for (prefix_length, end, is_shared) in [(0, 91, true), (0, 90, false), (5000, 100, false)] {
+            let buffer = Bytes::from([&vec![0; prefix_length], &encoded[..]].concat());
+            let list = EntryList::decode_from(buffer.clone(), prefix_length);
+            let runs = [0..40, 41..end].map(|range| list.get_run(range).unwrap());
+            let block = Block::seal_runs(Header::default(), Bytes::new(), &runs, &[]);
+            let expected = [&transactions[..40], &transactions[41..end]].concat();
+            assert_eq!((block.get_transactions(), block.iter_entries().count()), (expected, end - 1));
+            assert_eq!(borsh::from_slice::<Block>(&borsh::to_vec(&block).unwrap()).unwrap(), block);
+            drop(list);
+            assert_eq!(!buffer.is_unique(), is_shared);
+        }
+    }
+
     fn seal_last_block(system_data: &[u8]) -> Block {
         let transaction = Transaction { payload: vec![7; 20].into(), expires_at_ms: 9 };
         let kind = crate::BlockKind::Last { next_epoch_hash: Hash::compute(&[b"next"]) };
@@ -415,10 +454,10 @@ mod tests {
         assert_eq!(block.get_transactions(), plain.get_transactions());
         let decode =
             |block: &Block, body| Block::from_parts(block.header.clone(), block.metadata.clone(), body);
-        assert_eq!(decode(&block, block.body.clone()).as_ref(), Ok(&block));
+        assert_eq!(decode(&block, block.body.to_bytes()).as_ref(), Ok(&block));
         let marker_end = plain.body.len() + SYSTEM_DATA_MARKER.len();
         for (owner, length) in [(&block, plain.body.len()), (&block, marker_end + 1), (&plain, marker_end)] {
-            assert_eq!(decode(owner, block.body.slice(..length)), Err(BlockError::SystemDataMismatch));
+            assert_eq!(decode(owner, block.body.slice(0..length)), Err(BlockError::SystemDataMismatch));
         }
     }
 
@@ -456,9 +495,10 @@ mod tests {
             }
             assert_eq!(block.find_audit_path(&Hash::default()), None);
             let decode = |body| Block::from_parts(block.header.clone(), Bytes::new(), body);
-            assert_eq!(decode(block.body.clone()).as_ref(), Ok(&block));
+            assert_eq!(decode(block.body.to_bytes()).as_ref(), Ok(&block));
             for length in [1, 8, 12] {
-                let truncated = [&block.body[..], &[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1][..length]].concat();
+                let truncated =
+                    [&block.body.to_bytes()[..], &[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1][..length]].concat();
                 assert_eq!(decode(truncated.into()), Err(BlockError::MalformedBody(count)));
             }
         }

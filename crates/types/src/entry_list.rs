@@ -29,7 +29,7 @@ fn load_into_cache(bytes: &[u8]) -> &[u8] {
     rest
 }
 
-/// It has no object for each transaction, so a block takes any range of it with four copies.
+/// It has no object for each transaction, so a block takes any range of it with a few copies.
 pub struct EntryList {
     bytes: Bytes,
     /// The start of each entry in `bytes`, and the end of the last.
@@ -42,6 +42,8 @@ pub struct EntryList {
 /// Consecutive entries of an [`EntryList`].
 #[derive(Clone, Copy)]
 pub struct EntryRun<'a> {
+    /// The whole allocation of `bytes`.
+    pub(crate) buffer: &'a Bytes,
     pub(crate) bytes: &'a [u8],
     pub(crate) ids: &'a [Hash],
     pub(crate) leaves: &'a [Hash],
@@ -51,9 +53,15 @@ pub struct EntryRun<'a> {
 impl EntryList {
     /// Hashes the entries of `bytes` up to the first one that is incomplete or oversized. Panics from 4 GiB on.
     pub fn decode(bytes: Bytes) -> Self {
+        Self::decode_from(bytes, 0)
+    }
+
+    /// Likewise for the entries from `offset` on.
+    pub fn decode_from(bytes: Bytes, offset: usize) -> Self {
         let total_length = u32::try_from(bytes.len()).expect("a run of entries has less than 4 GiB");
-        let (mut remaining, mut offsets, mut expiries_ms) = (&bytes[..], vec![0], Vec::new());
-        let mut unloaded = &bytes[..];
+        let (mut remaining, mut offsets, mut expiries_ms) =
+            (&bytes[offset..], vec![offset as u32], Vec::new());
+        let mut unloaded = remaining;
         let mut ids = Hash::compute_all(std::iter::from_fn(|| {
             if unloaded.len() >= remaining.len() {
                 unloaded = load_into_cache(remaining);
@@ -93,6 +101,7 @@ impl EntryList {
     pub fn get_run(&self, indices: Range<usize>) -> Option<EntryRun<'_>> {
         let ids = self.ids.get(indices.clone())?;
         Some(EntryRun {
+            buffer: &self.bytes,
             bytes: &self.bytes[self.offsets[indices.start] as usize..self.offsets[indices.end] as usize],
             ids,
             leaves: &self.leaves[indices.clone()],

@@ -7,6 +7,7 @@
 pub mod batch;
 mod bitmap;
 mod block;
+mod body;
 mod byte_array;
 mod ceremony_block;
 mod certificate;
@@ -37,6 +38,7 @@ mod transaction_index;
 
 pub use bitmap::{Bitmap, BitmapIndex};
 pub use block::{Block, BlockError, Header, PartialBody};
+pub use body::BlockBody;
 pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
 pub use ceremony_block::CeremonyBlock;
 pub use certificate::{

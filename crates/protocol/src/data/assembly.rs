@@ -509,7 +509,7 @@ impl Assembly {
         layout.extend_body(&mut self.body, &self.stripes);
         match std::mem::take(&mut self.body).build_block(header.clone(), metadata.clone()) {
             Ok(block) => {
-                layout.share_body(&block.body, &mut self.stripes);
+                layout.share_body(&block.body.to_bytes(), &mut self.stripes);
                 (self.block, self.has_content) = (Some(Arc::new(block)), true);
             }
             Err(_) => outbox.blame_signer(header.get_proposer()),

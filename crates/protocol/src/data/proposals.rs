@@ -187,7 +187,7 @@ impl Proposals {
     ) {
         let region_size = context.config.topology.get_mean_region_size();
         let body = cut.map(|cut| cut.encode()).filter(|cut| cut.len() < block.body.len());
-        let body = body.unwrap_or_else(|| block.body.clone());
+        let body = body.unwrap_or_else(|| block.body.to_bytes());
         let (layout, stripes) = StripeLayout::encode(&body, &context.config.parameters, region_size);
         let mut proposal = Proposal {
             header: block.header.clone(),

@@ -135,8 +135,11 @@ impl Adversary {
             expires_at_ms: self.keys.genesis.get_slot_time_ms(header.slot),
         };
         let block = Block::seal(header.clone(), metadata, [&transaction]);
-        let (layout, stripes) =
-            StripeLayout::encode(&block.body, &self.keys.genesis.parameters, self.keys.schemes.len());
+        let (layout, stripes) = StripeLayout::encode(
+            &block.body.to_bytes(),
+            &self.keys.genesis.parameters,
+            self.keys.schemes.len(),
+        );
         let proposal =
             self.sign_proposal(Proposal { layout, ..Proposal::for_whole_block(&block, Vec::new()) });
         let build_message = |(index, bytes)| Message::from_stripe(proposal.clone(), index, bytes);

@@ -79,7 +79,7 @@ impl Adversary {
         evidence: Vec<Certificate>,
     ) -> Message {
         let proposal = self.sign_proposal(Proposal { evidence, ..Proposal::for_whole_block(block, proofs) });
-        Message::from_stripe(proposal, 0, block.body.clone())
+        Message::from_stripe(proposal, 0, block.body.to_bytes())
     }
 
     /// Likewise, with the proofs, the evidence and the execution certificates of `original`.
@@ -89,7 +89,7 @@ impl Adversary {
             execution_certificates: original.execution_certificates.clone(),
             ..Proposal::for_whole_block(block, original.proofs.clone())
         });
-        Message::from_stripe(proposal, 0, block.body.clone())
+        Message::from_stripe(proposal, 0, block.body.to_bytes())
     }
 
     /// Returns a block of `max_block_bytes` whose transactions are new and valid in its slot.

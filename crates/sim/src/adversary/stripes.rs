@@ -24,8 +24,11 @@ impl Adversary {
         let expires_at_ms = self.keys.genesis.get_slot_time_ms(original.header.slot);
         let transaction = Transaction { payload: payload.into(), expires_at_ms };
         let block = Block::seal(original.header.clone(), original.metadata.clone(), [&transaction]);
-        let (layout, mut stripes) =
-            StripeLayout::encode(&block.body, &Parameters { stripe_bytes: 256, ..Parameters::default() }, 8);
+        let (layout, mut stripes) = StripeLayout::encode(
+            &block.body.to_bytes(),
+            &Parameters { stripe_bytes: 256, ..Parameters::default() },
+            8,
+        );
         let last_index = if is_all_wrong { layout.get_data_count() } else { stripes.len() - 1 };
         let first_wrong_index = self.rng.random_range(layout.get_data_count()..=last_index);
         for stripe in &mut stripes[first_wrong_index..] {
@@ -33,7 +36,7 @@ impl Adversary {
         }
         let proposal = self.sign_proposal(Proposal {
             header: block.header,
-            layout: StripeLayout::new(&block.body, layout.get_data_count(), &stripes),
+            layout: StripeLayout::new(&block.body.to_bytes(), layout.get_data_count(), &stripes),
             ..original.clone()
         });
         (proposal, stripes)

@@ -178,7 +178,7 @@ impl Chain {
             ) => {
                 let mut header = block.header.clone();
                 match forgery {
-                    Forgery::Body => Arc::make_mut(block).body = Bytes::new(),
+                    Forgery::Body => Arc::make_mut(block).body = Bytes::new().into(),
                     Forgery::PreliminarySignature => aggregate.signature = other_signature,
                     Forgery::Parent => header.parent_hash = Hash::default(),
                     Forgery::Height => header.height += 1,

@@ -124,7 +124,7 @@ fn close_votes_over_one_way_links_finalize_no_block() -> TestResult {
     let digest = proposal.compute_digest(&simulation.get_genesis().chain_id);
     proposal.signature = derive_scheme(&simulation, byzantine).sign_digest(&digest);
     let (view, BlockId { height, block_hash }) = (closing.header.get_view(), BlockId::new(&last));
-    let mut messages = vec![Message::from_stripe(proposal.into(), 0, closing.body.clone())];
+    let mut messages = vec![Message::from_stripe(proposal.into(), 0, closing.body.to_bytes())];
     for statement in
         [Statement::Prepare { view, block_hash: closing.hash }, Statement::Close { view, height, block_hash }]
     {

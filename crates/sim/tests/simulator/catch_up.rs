@@ -550,7 +550,7 @@ fn few_blocks_are_fetched_twice_on_slow_links() {
         simulation.run_for(2 * SECOND)?;
         let is_large = |body: &[u8]| body.len() > 60_000;
         let missing_count =
-            simulation.get_chain().iter().filter(|block| is_large(&block.body)).count() as u64;
+            simulation.get_chain().iter().filter(|block| is_large(&block.body.to_bytes())).count() as u64;
         let height = simulation.get_height(1, Level::Full);
         let answers = record_messages(&mut simulation, move |_, message| {
             matches!(message, Message::Final { block, .. } if is_large(&block.body)).then_some(())

@@ -95,7 +95,7 @@ fn early_proposal_of_an_inactive_validator_does_not_skip_the_view_of_its_substit
                 Header { view, proposer: 6, slot: latest.header.slot + 1000, ..latest.header.clone() };
             let block = Block::seal(header, latest.metadata.clone(), []);
             let proposal = Proposal::for_whole_block(&block, Vec::new());
-            send_proposal(&mut simulation, 6, proposal, std::slice::from_ref(&block.body));
+            send_proposal(&mut simulation, 6, proposal, &[block.body.to_bytes()]);
         }
         simulation.run_for(100 * MILLISECOND)?;
     }

@@ -128,7 +128,7 @@ fn build_samples() -> Vec<Message> {
         Message::Final { block: BlockParts::from(&block), proof: proof.clone() },
         Message::Block(BlockParts::from(&block)),
         Message::ProposalSignature(proposal.get_signature()),
-        Message::from_stripe(Arc::new(proposal), 18, block.body.clone()),
+        Message::from_stripe(Arc::new(proposal), 18, block.body.to_bytes()),
         Message::FinalRequest { from_height: height, block_count: 19 },
         Message::BlockRequest { block_hash, ancestor_count: 20 },
         Message::StripeRequest { view, proposer, stripes: Default::default(), is_query: true },

@@ -33,7 +33,7 @@ fn assert_history_is_whole(reader: &Reader) {
     let blocks = Vec::from_iter(heights.map(|height| reader.read_final(height).unwrap().unwrap().block));
     assert!(blocks.windows(2).all(|pair| pair[1].header.parent_hash == pair[0].hash));
     for (height, payload) in [(3, b"payment 1"), (12, b"payment 2")] {
-        assert!(blocks[height - 1].body.windows(payload.len()).any(|window| window == payload));
+        assert!(blocks[height - 1].body.to_bytes().windows(payload.len()).any(|window| window == payload));
     }
 }
 

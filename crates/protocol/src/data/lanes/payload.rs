@@ -27,7 +27,7 @@ impl Payload {
         let Ok(mut gas_amounts) = Vec::<u64>::deserialize(&mut remaining) else {
             return Self { entries: EntryList::decode(Bytes::new()), gas_amounts: Vec::new() };
         };
-        let entries = EntryList::decode(bytes.slice(bytes.len() - remaining.len()..));
+        let entries = EntryList::decode_from(bytes.clone(), bytes.len() - remaining.len());
         gas_amounts.truncate(entries.get_ids().len());
         Self { entries, gas_amounts }
     }
