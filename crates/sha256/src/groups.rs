@@ -2,9 +2,9 @@
 
 use crate::{
     avx512::{LANE_COUNT, LaneHasher, MIN_USED_LANES},
-    hash_message,
     padding::{Block, count_blocks, write_padded},
     sha_extensions::PairHasher,
+    single::hash_message,
 };
 
 /// A message of at most this many blocks waits for others with the same number, so that all end in the same round.

@@ -9,17 +9,9 @@ mod groups;
 mod padding;
 #[cfg(target_arch = "x86_64")]
 mod sha_extensions;
+mod single;
 
-use sha2::{Digest, Sha256};
-
-/// Returns the digest of the concatenation of `parts`.
-pub fn hash_message(parts: &[&[u8]]) -> [u8; 32] {
-    let mut hasher = Sha256::new();
-    for part in parts {
-        hasher.update(part);
-    }
-    hasher.finalize().into()
-}
+pub use single::hash_message;
 
 /// Returns [`hash_message`] of each of `messages`.
 pub fn hash_messages<'a, const PART_COUNT: usize>(

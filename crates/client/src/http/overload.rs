@@ -8,7 +8,7 @@ use std::{collections::HashMap, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{EndpointError, Failure};
+use super::error::{EndpointError, Failure};
 
 /// For this long after such an answer, an endpoint gets no submission that another has refused or is slow to prove.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
