@@ -76,6 +76,7 @@ Bugs:
 - [peer-set](peer-set.md): changing peers and the protocol version at run time
 - [leavers](leavers.md)
 - [peak-load-on-machines](peak-load-on-machines.md): the cut that starved lanes, the loss of a region, ceremonies, and an hour of pruning
+- [overloaded-hosts](overloaded-hosts.md): why refusals became timeouts at the peak load, and what was tried against slow rounds
 - [first-doubling-on-machines](first-doubling-on-machines.md): 500 to 1,000 validators, and both data paths at the peak load
 - [handover-review](handover-review.md)
 - [ceremony-review](ceremony-review.md)

@@ -19,7 +19,7 @@ fn print_cost<T>(name: &str, mut operation: impl FnMut() -> T) {
 }
 
 fn main() {
-    for count in [500, 12_500] {
+    for count in [500_u64, 12_500] {
         let create_transaction = |index| Transaction {
             payload: vec![7; 150 + (index * index * 7 % 201) as usize].into(),
             expires_at_ms: index / 25,
