@@ -12,6 +12,7 @@ use crate::{
     chunk::{Body, Chunk, decode_system_data},
     dealers::WINDOW_BYTES,
     filter::{ChunkFilter, PartialContent},
+    fragments::hash_value,
     plan::Plan,
     progress::{Progress, Step},
     session::Session,
@@ -53,7 +54,8 @@ impl Checkpoint {
     }
 
     /// Whether the members of `current` have signed every approval in another node's checkpoint, and t of them its
-    /// started change. That node may still have omitted approvals, which can only keep this one out of a ceremony.
+    /// started change. That node may still have omitted or reordered approvals. That keeps this one out of the
+    /// ceremony, because the session id covers them.
     pub fn verify_approvals(&self, chain_id: &Hash, current: &EpochInfo) -> bool {
         let proposals = &self.approvals.proposals;
         self.epoch == current.epoch
@@ -152,6 +154,7 @@ impl Ceremony {
             }
             self.apply_chunk(&chunk, header)?;
         }
+        self.start_session(header);
         self.end_block()?;
         self.is_poisoned = false;
         Ok(())
@@ -229,7 +232,9 @@ impl Ceremony {
         match (&*chunk.0, self.session.as_mut().zip(self.state.progress.as_mut())) {
             (Body::Approval(approval), _) => self.state.approvals.add_approval(approval),
             (Body::Content { hashes, index, bytes, .. }, _) => {
-                self.apply_content(hashes.len(), *index, bytes, header)
+                let content = self.state.content.as_mut().expect("the fragment is needed");
+                content.fragment_count = hashes.len();
+                content.fragments.insert(*index, bytes.clone());
             }
             (Body::Signed { envelope, .. }, Some((session, progress))) => {
                 session.apply_message(progress, envelope)?
@@ -243,13 +248,9 @@ impl Ceremony {
         Ok(())
     }
 
-    fn apply_content(&mut self, fragment_count: usize, index: u32, bytes: &Bytes, header: &Header) {
-        let fragments = &mut self.state.content.as_mut().expect("the fragment is needed").fragments;
-        fragments.insert(index, bytes.clone());
-        let Some(content) = self.state.content.take_if(|content| content.fragments.len() == fragment_count)
-        else {
-            return;
-        };
+    /// Starts the session after the block of `header`, if that has completed the content.
+    fn start_session(&mut self, header: &Header) {
+        let Some(content) = self.state.content.take_if(|content| content.is_complete()) else { return };
         let content = Vec::from_iter(content.fragments.into_values()).concat();
         match self.create_plan(&content, header.compute_hash()).map(Arc::new) {
             Ok(plan) => {
@@ -271,7 +272,10 @@ impl Ceremony {
                 change.sequence, proposal.sequence
             ));
         }
-        Ok(Plan::new(&change, proposal, block_hash, self.state.current.clone()))
+        // This covers the whole state, which may stem from another node's checkpoint. So all nodes with one id evaluate
+        // the later blocks alike, and a node with another state lacks the t attestations that its mask needs.
+        let session_id = hash_value("session", &(block_hash, proposal, &self.state.approvals));
+        Ok(Plan::new(&change, proposal, session_id, self.state.current.clone()))
     }
 
     fn end_block(&mut self) -> io::Result<()> {
@@ -309,7 +313,7 @@ impl Ceremony {
     fn reset_change(&mut self) {
         let change_id = self.checkpoint.started.as_ref().map(|proposal| proposal.change_id);
         self.state.content =
-            change_id.map(|change_id| PartialContent { change_id, fragments: Default::default() });
+            change_id.map(|change_id| PartialContent { change_id, ..PartialContent::default() });
         (self.state.progress, self.session, self.content_error) = (None, None, None);
     }
 }

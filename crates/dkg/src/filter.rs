@@ -14,10 +14,18 @@ use crate::{
 };
 
 /// The fragments of an approved change that are final so far.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct PartialContent {
     pub change_id: Hash,
+    /// 0 until the first fragment.
+    pub fragment_count: usize,
     pub fragments: std::collections::BTreeMap<u32, bytes::Bytes>,
+}
+
+impl PartialContent {
+    pub fn is_complete(&self) -> bool {
+        self.fragment_count > 0 && self.fragments.len() == self.fragment_count
+    }
 }
 
 /// A snapshot of a ceremony, for another thread. An outdated one can refuse a chunk, which its sender then repeats.

@@ -21,8 +21,8 @@ pub struct Party {
 
 pub struct Plan {
     pub change_id: Hash,
-    /// Every message of a party is bound to it. It covers the change and the chain's history, so a message from another
-    /// run of a setup chain with the same id counts for nothing.
+    /// Every message of a party is bound to it. It covers the change, its approvals and the chain's history, so a message
+    /// from another run of a setup chain with the same id counts for nothing.
     pub session_id: Hash,
     pub current: Arc<EpochInfo>,
     /// The next epoch, with the threshold keys of the current one.
@@ -37,8 +37,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `block_hash` is that of the block that completed the content of `change`.
-    pub fn new(change: &Change, proposal: &Proposal, block_hash: Hash, current: Arc<EpochInfo>) -> Self {
+    pub fn new(change: &Change, proposal: &Proposal, session_id: Hash, current: Arc<EpochInfo>) -> Self {
         let old_indices = ValidatorIndex::iter_all(current.members.len());
         let mut parties = Vec::from_iter(
             old_indices.clone().map(|index| Party { old_index: Some(index), new_index: None }),
@@ -53,7 +52,7 @@ impl Plan {
         let other_dealers = old_indices.filter(|index| !proposal.approvers.contains(index));
         Self {
             change_id: proposal.change_id,
-            session_id: hash_value("session", &(proposal.change_id, block_hash)),
+            session_id,
             draft: change.draft_next_epoch(&current),
             key_action: change.get_key_action(&current),
             min_attestations: change.get_min_attestations(&current),

@@ -7,7 +7,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use tiercert_dkg::{
-    Ceremony, Change, Checkpoint, ChunkKind, FRAGMENT_BYTES, Participant, ShareError, Step,
+    Approval, Ceremony, Change, Checkpoint, ChunkKind, FRAGMENT_BYTES, Participant, ShareError, Step,
     encode_system_data,
     testing::{Cluster, Defect, ELIGIBLE},
 };
@@ -189,4 +189,43 @@ fn checkpoint_of_another_node_verifies_only_with_its_signed_approvals() {
             "{index}"
         );
     }
+}
+
+/// Asserts that a validator whose `checkpoint` passes verification sends nothing that counts in the ceremony of `cluster`.
+#[track_caller]
+fn assert_checkpoint_yields_no_mask(cluster: &Cluster, checkpoint: &Checkpoint) {
+    assert!(checkpoint.verify_approvals(&cluster.genesis.chain_id, cluster.ceremony.get_current_epoch()));
+    assert_eq!(cluster.get_change_status().step, Step::Mask);
+    let (ceremony, node) = (cluster.replay_from(checkpoint.clone()), &cluster.nodes[6]);
+    let mut participant = Participant::new(node.vote_secret.clone(), node.share.clone());
+    let chunks = participant.collect_chunks(&ceremony, &ELIGIBLE).unwrap();
+    assert_eq!((ceremony.get_status().change.unwrap().step, list_kinds(&chunks)), (Step::Deal, vec![]));
+}
+
+/// The order of the approvals is that of the dealers. With ranks 2 and 4 swapped, the fragments of dealer 2 do not count,
+/// and those of the spare dealer 3 do. Masks with three different sums can reveal a share.
+#[test]
+fn a_checkpoint_with_reordered_approvals_yields_no_mask_with_other_dealings() {
+    let mut liar = Cluster::new(7, 2, 12);
+    let change = liar.create_change(2..12);
+    let submissions = [2, 3, 4, 1, 0].map(|node| liar.get_forger(node).approve_unchecked(&change));
+    let approvals = submissions.iter().flat_map(|submission| submission.collect_chunks(&liar.ceremony));
+    liar.append_chunks(&Vec::from_iter(approvals));
+    let mut cluster = start_resharing(None);
+    cluster.run_until(Step::Mask);
+    assert_checkpoint_yields_no_mask(&cluster, liar.ceremony.get_checkpoint());
+}
+
+/// The pending approvals decide which forged approval is needed, and so ends the evaluation of its block.
+#[test]
+fn a_checkpoint_with_another_approval_yields_no_mask() {
+    let mut cluster = start_resharing(None);
+    let mut bytes = borsh::to_vec(cluster.ceremony.get_checkpoint()).unwrap();
+    let later = cluster.get_forger(5).approve_unchecked(&cluster.create_change(0..12));
+    let Approval { change_id, sequence, validator, signature, .. } = later.get_approval().clone();
+    let proposals = vec![(change_id, sequence, vec![validator], vec![signature])];
+    // The empty list of proposals follows the epoch, `next_height` and `started_sequence`.
+    bytes.splice(24..28, borsh::to_vec(&proposals).unwrap());
+    cluster.run_until(Step::Mask);
+    assert_checkpoint_yields_no_mask(&cluster, &borsh::from_slice(&bytes).unwrap());
 }
