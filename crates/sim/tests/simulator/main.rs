@@ -30,6 +30,7 @@ mod lost_logs;
 mod margin;
 mod margin_sweep;
 mod nonces;
+mod order;
 mod outages;
 mod overlay;
 mod overload;

@@ -30,6 +30,9 @@ const MAX_SETTLED_BATCH_COUNT: usize = 512;
 const HOLDING_FACTOR: usize = 2;
 /// An open batch is dropped after this time or `inclusion_us`, by which its entry validators have used another lane.
 const MAX_BATCH_AGE_US: u64 = 30_000_000;
+/// They leave a lane only after final blocks without their transactions, so it also outlasts this many. If a halt dropped
+/// it, the lane's later transactions would overtake it.
+const MIN_BATCH_AGE_BLOCKS: u64 = 30;
 /// A wait for repairs counts as far as it exceeds this multiple of the age of duplicates.
 const DUPLICATE_FACTOR: u64 = 4;
 /// The timeouts for a source grow by this multiple of the queueing that this validator sees itself. No source would be faster then, and
@@ -51,6 +54,8 @@ pub struct Batch {
     pub progress_at_us: u64,
     regular_at_us: u64,
     dropped_at_us: u64,
+    /// The `final_count` of the store at its insertion.
+    first_final_count: u64,
 }
 
 impl Batch {
@@ -192,12 +197,15 @@ impl Lane {
     }
 
     /// Drops the batches whose time has come, except for `named_ids`.
-    fn drop_old_batches(&mut self, named_ids: &BTreeSet<BatchId>, now_us: u64) {
+    fn drop_old_batches(&mut self, named_ids: &BTreeSet<BatchId>, now_us: u64, final_count: u64) {
         if now_us < self.next_drop_at_us {
             return;
         }
-        let is_dropped = |_: &Sequence, batch: &mut Batch| {
-            batch.dropped_at_us <= now_us && !named_ids.contains(&batch.signed.header.id)
+        let first_open = self.first_open;
+        let is_dropped = |&sequence: &Sequence, batch: &mut Batch| {
+            batch.dropped_at_us <= now_us
+                && (sequence < first_open || batch.first_final_count + MIN_BATCH_AGE_BLOCKS <= final_count)
+                && !named_ids.contains(&batch.signed.header.id)
         };
         for (sequence, _) in self.batches.extract_if(.., is_dropped) {
             self.dropped_tip = self.dropped_tip.max(sequence);
@@ -233,6 +241,8 @@ pub struct Store {
     repair_wait: RecentDelay,
     /// Each with the monotonic time until which its lane is not used.
     equivocators: BTreeMap<ValidatorIndex, u64>,
+    /// The number of final blocks that it has seen.
+    final_count: u64,
 }
 
 /// Whether `own` has reached its equal part of `max_total`, and the `amounts` of all lanes together have reached that.
@@ -370,6 +380,7 @@ impl Store {
             progress_at_us,
             regular_at_us,
             dropped_at_us,
+            first_final_count: self.final_count,
         };
         lane.next_drop_at_us = lane.next_drop_at_us.min(dropped_at_us);
         lane.active.insert(id.sequence);
@@ -426,7 +437,7 @@ impl Store {
         let (now_us, mut completed) = (context.now.monotonic_us, Vec::new());
         let is_lagging = chain.get_windows().is_lagging();
         let lacks_saved_block = chain.get_highest_saved() > chain.get_preliminary_height();
-        self.lanes.retain(|_, lane| now_us < lane.dropped_at_us);
+        self.lanes.retain(|_, lane| now_us < lane.dropped_at_us || lane.has_open_batch());
         self.equivocators.retain(|_, until_us| now_us < *until_us);
         // Such a validator would not keep the blocks, so it only relays the stripes of the open batches.
         let is_far_behind = chain.get_windows().is_far_behind();
@@ -434,7 +445,7 @@ impl Store {
             self.drop_settled_batches(0, context);
         }
         for lane in self.lanes.values_mut() {
-            lane.drop_old_batches(named_ids, now_us);
+            lane.drop_old_batches(named_ids, now_us, self.final_count);
             lane.active.retain(|&sequence| {
                 let Some(batch) = lane.batches.get_mut(&sequence) else { return false };
                 let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
@@ -498,6 +509,7 @@ impl Store {
 
     /// Settles the batches that the final `block` has completed or outlived.
     pub fn settle_batches(&mut self, block: &Block, chain: &Chain, context: &Context) {
+        self.final_count += 1;
         let (index, slot_time_ms) =
             (chain.read_transaction_index(), context.config.slots.get_time_ms(block.header.slot));
         let open_expiries_ms =
