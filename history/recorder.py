@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+from signal import SIGKILL
 
 import aiohttp
 
@@ -29,9 +30,9 @@ async def record_history(options: Options) -> Record:
     connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout()
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         await run_cluster(Api(cluster, session), signers)
+        # The lying upstream needs the session while a follower runs.
+        await asyncio.gather(*(node.stop_process(SIGKILL) for node in cluster.nodes if node.process))
     for node in cluster.nodes:
-        if node.process:
-            node.process.kill()
         lines = node.log_path.read_text(errors="replace").splitlines()
         cluster.record.log_lines[node.name] = [line for line in lines if " INFO " not in line]
     return cluster.record

@@ -82,6 +82,16 @@ class Node:
         assert self.process, f"{self.name} does not run"
         self.process.send_signal(signal_number)
 
+    async def freeze_process(self) -> None:
+        """Returns once one thread has taken SIGSTOP. No other leaves the kernel then, but a sync may be running."""
+        self.signal_process(signal.SIGSTOP)
+        while self.process and self.process.poll() is None:
+            for path in Path(f"/proc/{self.process.pid}/task").glob("*/stat"):
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    if path.read_text().rpartition(") ")[2].startswith("T"):
+                        return
+            await asyncio.sleep(0.001)
+
     def signal_application(self, signal_number: signal.Signals) -> None:
         """Signals the ledger whose command line names this node's state directory."""
         expected_argument = bytes(self.directory / "application")

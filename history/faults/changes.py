@@ -1,11 +1,19 @@
 """Changes of the validator set, as docs/changes.md describes them."""
 
+import asyncio
+import json
 import random
+import time
+from contextlib import suppress
+from pathlib import Path
 
-from history.cluster.cluster import Cluster, wait_for_nodes
+from history.cluster.cluster import Cluster, StepError, wait_for_nodes
+from history.cluster.commands import CommandError, run_command
 from history.cluster.node import Node
+from history.record import Json
 
 MIN_VALIDATOR_COUNT = 4
+APPROVAL_CHECK_INTERVAL_S = 5
 # The joiners, the leavers and the further options of each kind of change.
 CHANGES = (
     (1, 0, ()),
@@ -41,11 +49,42 @@ async def change_validators(cluster: Cluster, generator: random.Random) -> None:
         *("--genesis", cluster.genesis_path, "--endpoint", endpoints),
         *("--set", f"max_transactions_per_second={generator.choice(MAX_TRANSACTION_RATES)}", *options),
     )
-    for node in generator.sample(cluster.validators, len(cluster.validators) - cluster.fault_bound):
+    approvers = generator.sample(cluster.validators, len(cluster.validators) - cluster.fault_bound)
+    start = time.time()
+    for node in approvers:
         await cluster.run_until_success(node, "epoch", "approve", change_path, "--config", node.config_path)
-    await wait_for_nodes(
-        f"epoch {epoch + 1}",
-        roster,
-        lambda node: bool(node.status and node.status["epoch"] > epoch and node.status["voting"]),
-    )
+    repetition = asyncio.create_task(repeat_lost_approvals(cluster, approvers, change_path, epoch, start))
+    try:
+        await wait_for_nodes(
+            f"epoch {epoch + 1}",
+            roster,
+            lambda node: bool(node.status and node.status["epoch"] > epoch and node.status["voting"]),
+        )
+    except StepError as error:
+        raise StepError(f"the change is at {await fetch_change_status(cluster)}: {error}") from None
+    finally:
+        repetition.cancel()
     cluster.validators = roster
+
+
+async def fetch_change_status(cluster: Cluster) -> Json:
+    endpoints = ",".join(node.url for node in cluster.validators)
+    arguments = ("epoch", "status", "--json", "--genesis", cluster.genesis_path, "--endpoint", endpoints)
+    return json.loads(await run_command(cluster.options.executable, *arguments))
+
+
+async def repeat_lost_approvals(cluster: Cluster, approvers: list[Node], path: Path, epoch: int, start: float) -> None:
+    """Repeats only an approval that no block has, and whose validator has lost its disk."""
+    while True:
+        await asyncio.sleep(APPROVAL_CHECK_INTERVAL_S)
+        lost_names = {fault.node for fault in cluster.record.faults if fault.kind == "disk_loss" and fault.end > start}
+        for node in approvers:
+            if node.name not in lost_names or not node.status:
+                continue
+            index = node.status["index"]
+            with suppress(CommandError):
+                status = await fetch_change_status(cluster)
+                is_published = any(index in proposal["approvers"] for proposal in status["proposals"])
+                if status["epoch"] == epoch and not status["change"] and not is_published:
+                    await node.run_tiercert("epoch", "approve", path, "--config", node.config_path)
+                    cluster.record_step(f"repeated_approval {node.name} at {status['proposals']}", time.time())

@@ -101,7 +101,8 @@ async def cut_power(cluster: Cluster, node: Node, generator: random.Random) -> N
 
 
 async def power_off(node: Node) -> None:
-    node.signal_process(SIGSTOP)
+    # A process that still ran would report the failed disk to its clients.
+    await node.freeze_process()
     node.disk.stop_writes()
     await node.stop_process(SIGKILL)
 
