@@ -591,7 +591,12 @@ impl Message {
     pub fn has_transactions_tag(bytes: &[u8]) -> bool {
         static TAGS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
             let segment = Segment { stream_id: 0, offset: 0, entries: Vec::new() };
-            let offer = LaneMessage::Offer { segment: segment.clone(), view: View::ZERO, destination: None };
+            let offer = LaneMessage::Offer {
+                segment: segment.clone(),
+                view: View::ZERO,
+                base: None,
+                destination: None,
+            };
             [offer, LaneMessage::Transactions { segment, needs_receipt: false }]
                 .map(|message| encode(&<Message>::Lane(message))[..2].to_vec())
         });

@@ -4,6 +4,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
+use tiercert_consensus::BlockId;
 use tiercert_types::{
     Bitmap, Epoch, Hash, MAX_PAYLOAD_BYTES, Transaction, TransportSignature, ValidatorIndex, View,
 };
@@ -78,7 +79,7 @@ pub struct LaneEntry {
     pub gas: u64,
 }
 
-/// A part of a *stream*: all that its sender holds and no final block has, in the order of each client.
+/// A part of a *stream*: all that its sender holds and no final block or base has, in the order of each client.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Segment {
     pub stream_id: u64,
@@ -145,6 +146,8 @@ pub enum LaneMessage {
     Offer {
         segment: Segment,
         view: View,
+        /// The stream omits the entries that this block and its ancestors hold, so only a descendant may take it.
+        base: Option<BlockId>,
         destination: Option<ValidatorIndex>,
     },
     Stripes(BatchStripes),

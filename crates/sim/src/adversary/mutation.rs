@@ -100,7 +100,9 @@ pub fn generate_message(
                 entries: vec![LaneEntry { transaction, gas: height }],
             };
             Message::Lane(match hop {
-                Hop::Direct => LaneMessage::Offer { segment, view: View(view), destination: None },
+                Hop::Direct => {
+                    LaneMessage::Offer { segment, view: View(view), base: None, destination: None }
+                }
                 Hop::Shard | Hop::Region => {
                     LaneMessage::Transactions { segment, needs_receipt: hop == Hop::Shard }
                 }

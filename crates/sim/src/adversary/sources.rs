@@ -44,7 +44,9 @@ impl Adversary {
         let segment =
             Segment { stream_id: FIRST_SEQUENCE + self.stream_count, offset: 0, entries: entries.collect() };
         Message::Lane(match hop {
-            Hop::Direct => LaneMessage::Offer { segment, view: self.latest.0 + 2, destination: None },
+            Hop::Direct => {
+                LaneMessage::Offer { segment, view: self.latest.0 + 2, base: None, destination: None }
+            }
             Hop::Shard | Hop::Region => LaneMessage::Transactions { segment, needs_receipt: false },
         })
     }

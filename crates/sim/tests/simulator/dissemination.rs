@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::RngExt;
-use tiercert_protocol::{BatchId, LaneMessage, Message, StripeSet};
+use tiercert_protocol::{LaneMessage, Message, StripeSet};
 use tiercert_sim::{Config, ProcessId, ProposalTactic, SECOND, Simulation, Tactics, Violation};
 use tiercert_types::{Level, ValidatorIndex};
 
@@ -24,8 +24,7 @@ const TRANSACTION_COUNT: u64 = 25;
 struct BlockTraffic {
     body_bytes: usize,
     sent_bytes: BTreeMap<ProcessId, usize>,
-    /// For the proposal and for each batch, the messages to each validator.
-    received_counts: BTreeMap<Result<u64, BatchId>, BTreeMap<ValidatorIndex, u64>>,
+    received_counts: BTreeMap<ValidatorIndex, u64>,
 }
 
 /// Returns the traffic of the blocks that are proposed during `slot_count` slots of load.
@@ -51,8 +50,7 @@ fn measure_blocks(
         let block = blocks.entry(*slots.entry(key).or_insert(slot)).or_default();
         block.body_bytes += if is_new { layout.body_bytes as usize } else { 0 };
         *block.sent_bytes.entry(sender).or_default() += recipients.len() * message.encode().len();
-        let counts = block.received_counts.entry(key).or_default();
-        recipients.iter().for_each(|&recipient| *counts.entry(recipient).or_default() += 1);
+        recipients.iter().for_each(|&recipient| *block.received_counts.entry(recipient).or_default() += 1);
     }));
     run_load(simulation, block_bytes, slot_count + 1)?;
     let mut blocks = blocks.take();
@@ -147,9 +145,8 @@ fn peak_load_fits_links_of_100_mbit_s() -> TestResult {
 fn most_validators_of_a_crowded_host_get_a_block_in_three_messages() -> TestResult {
     let mut simulation = start_cluster(Config { regions: vec![0; 150], ..Config::new(150) })?;
     run_load(&mut simulation, ORDINARY_BLOCK_BYTES, 2)?;
-    let blocks = measure_blocks(&mut simulation, ORDINARY_BLOCK_BYTES, 3)?;
-    for counts in blocks.into_iter().flat_map(|block| block.received_counts.into_values()) {
-        let counts = Vec::from_iter(counts.into_values());
+    for block in measure_blocks(&mut simulation, ORDINARY_BLOCK_BYTES, 3)? {
+        let counts = Vec::from_iter(block.received_counts.into_values());
         assert!(counts.iter().filter(|&&count| count <= 3).count() > 75, "{counts:?}");
     }
     Ok(())

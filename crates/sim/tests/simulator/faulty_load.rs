@@ -18,7 +18,7 @@ use tiercert_types::{
 use crate::{
     load::*,
     support::*,
-    trials::{Trial, bound_known_misses, run_trials},
+    trials::{Trial, run_trials},
 };
 
 #[test]
@@ -217,12 +217,5 @@ fn check_slow_host(cpu_slowdown: f64) {
 
 #[test]
 fn slow_hosts_cause_no_refusal_and_few_repetitions() {
-    [2.0, 3.0].into_iter().for_each(check_slow_host);
-}
-
-/// A known issue: `journal/lanes-only.md`. Each proposer is offered all that is not final, and a round lasts several views.
-#[test]
-#[should_panic(expected = "misses in 1 seeds")]
-fn slowest_hosts_cause_no_refusal_and_few_repetitions() {
-    bound_known_misses(&[("transmissions per 100 transactions", 500)], || check_slow_host(5.0));
+    [2.0, 3.0, 5.0].into_iter().for_each(check_slow_host);
 }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
-use tiercert_protocol::{Acknowledgement, BatchId, LaneEntry, LaneMessage, Message, Segment};
+use tiercert_protocol::{Acknowledgement, BatchId, BlockId, LaneEntry, LaneMessage, Message, Segment};
 use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
 use tiercert_types::{
-    Level, NotReadyReason, Parameters, Refusal, Transaction, ValidatorIndex, View, development::Faults,
+    Height, Level, NotReadyReason, Parameters, Refusal, Statement, Transaction, ValidatorIndex, View,
+    development::Faults,
 };
 
 use crate::{
@@ -90,6 +91,24 @@ fn transactions_of_a_client_keep_their_order_when_one_message_is_lost() -> TestR
     })
 }
 
+/// The source has voted for that block, and only the offer that is based on it reaches the next proposer.
+#[test]
+fn transactions_of_a_client_keep_their_order_when_the_base_of_an_offer_is_skipped() -> TestResult {
+    check_order(&[250], |simulation, _| {
+        let skipped_view = simulation.get_chain().last().expect("a block is final").header.get_view() + 3;
+        let is_skipped = move |statement: &Statement| matches!(*statement, Statement::Prepare { view, .. } if view == skipped_view);
+        let first_stream_id = std::cell::OnceCell::new();
+        simulation.network.filter = Some(Box::new(move |message| match message {
+            Message::Vote { statement, .. } => !is_skipped(statement),
+            Message::Votes(votes) => !is_skipped(&votes.statement),
+            Message::Lane(LaneMessage::Offer { segment, view, .. }) if *view == skipped_view + 1 => {
+                *first_stream_id.get_or_init(|| segment.stream_id) == segment.stream_id
+            }
+            _ => true,
+        }));
+    })
+}
+
 #[test]
 fn transactions_of_a_client_keep_their_order_across_an_epoch() -> TestResult {
     PAYLOAD_SIZES.into_iter().try_for_each(|size| {
@@ -100,7 +119,7 @@ fn transactions_of_a_client_keep_their_order_across_an_epoch() -> TestResult {
 }
 
 #[test]
-fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
+fn ordinary_load_needs_no_batch_and_is_offered_once() {
     run_trials(2, |trial| {
         let mut run = Run::start(trial, build_config(31, &[]), Some(1000))?;
         let senders = [Sender::new(0..31, 250_000, SMALL_BYTES)];
@@ -120,7 +139,7 @@ fn ordinary_load_needs_no_batch_and_reaches_proposers_about_twice() {
         run.trial.record_figure(
             "offers per 100 transactions",
             offer_count * 100 / run.submissions.len() as u64,
-            250,
+            105,
         );
         run.trial.record_figure("messages with stripes of batches", stripe_count, 0);
         Ok(())
@@ -240,6 +259,7 @@ fn extreme_values_in_messages_do_no_harm() -> TestResult {
             (ValidatorIndex(value as u32), Transaction { payload: Default::default(), expires_at_ms: value });
         let segment =
             Segment { stream_id: value, offset: value, entries: vec![LaneEntry { transaction, gas: value }] };
+        let base = BlockId { height: Height(value), block_hash: Default::default() };
         let id = BatchId { source: index, sequence: value };
         let acknowledgements = [index, to_index(1)].map(|validator| Acknowledgement {
             validator,
@@ -250,8 +270,13 @@ fn extreme_values_in_messages_do_no_harm() -> TestResult {
             LaneMessage::Transactions { segment: segment.clone(), needs_receipt: true },
             LaneMessage::ReceiptRequest { stream_id: value },
             LaneMessage::Receipt { stream_id: value, taken_count: value, is_limited: true },
-            LaneMessage::Offer { segment: segment.clone(), view: View(value), destination: None },
-            LaneMessage::Offer { segment, view: View(value), destination: Some(index) },
+            LaneMessage::Offer {
+                segment: segment.clone(),
+                view: View(value),
+                base: Some(base),
+                destination: None,
+            },
+            LaneMessage::Offer { segment, view: View(value), base: None, destination: Some(index) },
             LaneMessage::StripeRequest { id, stripes: Default::default(), is_query: true },
             LaneMessage::Acknowledgements(acknowledgements.into()),
             LaneMessage::Tip { quorum_tip: value, limited_tip: value },

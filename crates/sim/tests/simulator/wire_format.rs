@@ -19,7 +19,7 @@ use tiercert_types::{
 /// The digest of the samples under each version. Never edit the entry of a released version.
 const DIGESTS: [(u32, &str); 2] = [
     (4, "088b825dfde36d3df0e7c2f49949ef7a387ec681106f4cac032844a45da86a53"),
-    (5, "2dd2e6b9b54805c38fd48b13457d414302c33b948dfd71c100c325b9fab7c8a6"),
+    (5, "21e665f5e455133c6d54ca2537760ffb0578403382cda74787e53a083c668a9b"),
 ];
 
 fn build_survey_steps(path: &NoncePath, aggregate: &Aggregate) -> Vec<SurveyStep> {
@@ -73,7 +73,12 @@ fn build_lane_messages(transaction: &Transaction) -> [LaneMessage; 9] {
         LaneMessage::Transactions { segment: segment.clone(), needs_receipt: true },
         LaneMessage::ReceiptRequest { stream_id: 15 },
         LaneMessage::Receipt { stream_id: 16, taken_count: 17, is_limited: true },
-        LaneMessage::Offer { segment, view: View(18), destination: Some(validator) },
+        LaneMessage::Offer {
+            segment,
+            view: View(18),
+            base: Some(BlockId { height: Height(20), block_hash: ByteArray([21; _]) }),
+            destination: Some(validator),
+        },
         LaneMessage::Equivocation([batch.clone(), batch.clone()]),
         LaneMessage::Stripes(BatchStripes {
             batch,

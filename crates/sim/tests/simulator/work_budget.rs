@@ -14,7 +14,7 @@ fn build_message(transactions: Vec<Transaction>, stream_id: u64, view: Option<Vi
     let entries = transactions.into_iter().map(|transaction| LaneEntry { transaction, gas: 0 }).collect();
     let segment = Segment { stream_id, offset: 0, entries };
     Message::Lane(match view {
-        Some(view) => LaneMessage::Offer { segment, view, destination: None },
+        Some(view) => LaneMessage::Offer { segment, view, base: None, destination: None },
         None => LaneMessage::Transactions { segment, needs_receipt: false },
     })
 }

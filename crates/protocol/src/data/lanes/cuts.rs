@@ -70,6 +70,11 @@ impl Cuts {
         self.exclusions.get(&source).is_some_and(|exclusion| context.now.monotonic_us < exclusion.until_us)
     }
 
+    /// Whether the lane of `source` has lately delayed several views.
+    pub fn is_repeatedly_excluded(&self, source: ValidatorIndex) -> bool {
+        self.exclusions.get(&source).is_some_and(|exclusion| exclusion.duration_us > MIN_EXCLUSION_US)
+    }
+
     /// Asks `proposer` to announce the batches of `parts`. Its headers also show an equivocation.
     fn query_batches<'a>(
         &mut self,

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use tiercert_types::{Block, ValidatorIndex};
 
 use super::{
-    store::{QUEUEING_FACTOR, Store},
+    cuts::Cuts,
+    store::{Lane, QUEUEING_FACTOR, Store},
     stream::StreamSender,
 };
 use crate::{
@@ -50,6 +51,19 @@ pub struct Progress {
     /// The monotonic times at which a segment asked for the receipt that is due, and a request repeated that.
     asked_at_us: Option<u64>,
     requested_at_us: Option<u64>,
+    /// The monotonic time since which the source has claimed a limit that no batch explains.
+    unexplained_since_us: Option<u64>,
+}
+
+/// What a `source` in another region adds to each timeout for a message.
+fn get_remote_us(source: ValidatorIndex, context: &Context) -> u64 {
+    if context.config.is_region_member(source) { 0 } else { context.timeouts.connect_us / 2 }
+}
+
+fn compute_answer_timeout_us(source: ValidatorIndex, store: &Store, context: &Context) -> u64 {
+    context.timeouts.hedge_us * if store.has_limited_lane(context) { LIMITED_FACTOR as u64 } else { 1 }
+        + QUEUEING_FACTOR * store.get_pull_delay_us(context)
+        + get_remote_us(source, context)
 }
 
 impl Progress {
@@ -136,6 +150,23 @@ impl Progress {
         self.is_overdue(factor + 1, age_us + QUEUEING_FACTOR * store.get_pull_delay_us(context), context)
     }
 
+    /// Whether `source` has for too long claimed a limit without any open batch, while the stream `is_held_back` by that claim.
+    /// Only its own batches can limit a correct source.
+    pub fn poll_false_limit(
+        &mut self,
+        (source, is_held_back): (ValidatorIndex, bool),
+        store: &Store,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let is_unexplained = is_held_back && !store.get_lane(source).is_some_and(Lane::has_open_batch);
+        self.unexplained_since_us =
+            is_unexplained.then(|| self.unexplained_since_us.unwrap_or(context.now.monotonic_us));
+        self.unexplained_since_us.is_some_and(|since_us| {
+            outbox.timers.poll(since_us + compute_answer_timeout_us(source, store, context))
+        })
+    }
+
     /// Repeats the request for an overdue receipt, and returns whether `source` has ignored that too. Congested links
     /// delay both.
     pub fn poll_silence(
@@ -146,17 +177,13 @@ impl Progress {
         outbox: &mut Outbox,
     ) -> bool {
         let (Some(asked_at_us), timeouts) = (self.asked_at_us, &context.timeouts) else { return false };
-        let remote_us = if context.config.is_region_member(source) { 0 } else { timeouts.connect_us };
         if self.requested_at_us.is_none()
-            && outbox.timers.poll(asked_at_us + 2 * timeouts.local_us + remote_us / 2)
+            && outbox.timers.poll(asked_at_us + 2 * timeouts.local_us + get_remote_us(source, context))
         {
             self.requested_at_us = Some(context.now.monotonic_us);
             outbox.send([source], Message::Lane(LaneMessage::ReceiptRequest { stream_id: stream.stream_id }));
         }
-        let timeout_us = timeouts.hedge_us
-            * if store.has_limited_lane(context) { LIMITED_FACTOR as u64 } else { 1 }
-            + QUEUEING_FACTOR * store.get_pull_delay_us(context)
-            + remote_us / 2;
+        let timeout_us = compute_answer_timeout_us(source, store, context);
         // If no peer is heard, the fault is this validator's own.
         self.requested_at_us.is_some_and(|requested_at_us| {
             outbox.timers.poll(requested_at_us + timeout_us) && context.heard_at_us > requested_at_us
@@ -186,7 +213,7 @@ impl FailedSources {
         &mut self,
         present: Option<ValidatorIndex>,
         has_backlog: bool,
-        store: &Store,
+        (store, cuts): (&Store, &Cuts),
         context: &Context,
     ) -> ValidatorIndex {
         self.sources.retain(|(_, until_us)| context.now.monotonic_us < *until_us);
@@ -202,7 +229,8 @@ impl FailedSources {
             } else {
                 context.failures.is_avoided(source)
             };
-            (store.has_equivocated(source), failure_rank, is_avoided, has_backlog && !is_present)
+            let is_excluded = !is_present && cuts.is_repeatedly_excluded(source);
+            (store.has_equivocated(source), failure_rank, is_avoided, is_excluded, has_backlog && !is_present)
         };
         let sources = regions.flat_map(|region| iter_sources(region, &roles, topology));
         sources.min_by_key(get_penalty).expect("each region has a source")

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tiercert_types::{ValidatorIndex, View};
+use tiercert_consensus::BlockId;
+use tiercert_types::{Block, ValidatorIndex, View};
 
 use super::{
+    bases::extends_base,
     closing::MAX_LOOKAHEAD_VIEWS,
     stream::{StreamReceiver, get_memory_bytes, sum_cost_us},
 };
@@ -26,6 +28,7 @@ pub struct Stream {
     /// The sender of the first segment that arrived.
     owner: ValidatorIndex,
     view: View,
+    base: Option<BlockId>,
     /// A source has that of a region.
     weight: usize,
     receiver: StreamReceiver,
@@ -44,7 +47,7 @@ impl Inbox {
         &mut self,
         sender: ValidatorIndex,
         segment: Segment,
-        view: View,
+        (view, base): (View, Option<BlockId>),
         chain: &Chain,
         context: &Context,
     ) -> u64 {
@@ -53,7 +56,7 @@ impl Inbox {
         }
         let mut waste_us = 0;
         if !self.streams.contains_key(&segment.stream_id) {
-            let replaced = self.open_stream(sender, segment.stream_id, view, context);
+            let replaced = self.open_stream(sender, segment.stream_id, (view, base), context);
             waste_us = replaced
                 .filter(|old| old.view >= chain.get_view())
                 .map_or(0, |old| sum_cost_us(&old.entries));
@@ -70,7 +73,7 @@ impl Inbox {
         &mut self,
         owner: ValidatorIndex,
         stream_id: u64,
-        view: View,
+        (view, base): (View, Option<BlockId>),
         context: &Context,
     ) -> Option<Stream> {
         let (config, topology) = (&context.config, &context.config.topology);
@@ -86,7 +89,7 @@ impl Inbox {
         let replaced = oldest_id.filter(|_| is_full).and_then(|id| self.streams.remove(&id));
         let (receiver, entries, room_bytes) =
             (StreamReceiver::default(), Vec::new(), room_bytes.min(MAX_STREAM_BYTES));
-        self.streams.insert(stream_id, Stream { owner, view, weight, receiver, room_bytes, entries });
+        self.streams.insert(stream_id, Stream { owner, view, base, weight, receiver, room_bytes, entries });
         replaced
     }
 
@@ -94,12 +97,15 @@ impl Inbox {
         self.streams.retain(|_, stream| stream.view + 1 >= chain.get_view());
     }
 
-    /// Iterates over the weight and the entries of each stream. The streams of one owner divide its weight.
-    pub fn iter_streams(&self) -> impl Iterator<Item = (usize, &[LaneEntry])> {
-        let mut stream_counts = BTreeMap::<_, usize>::new();
-        self.streams.values().for_each(|stream| *stream_counts.entry(stream.owner).or_default() += 1);
-        self.streams
-            .values()
+    /// Iterates over the weight and the entries of each stream that a child of `parent` may take. The streams of one owner
+    /// divide its weight.
+    pub fn iter_streams(&self, parent: &Block, chain: &Chain) -> impl Iterator<Item = (usize, &[LaneEntry])> {
+        let is_usable = |stream: &&Stream| stream.base.is_none_or(|base| extends_base(parent, base, chain));
+        let (streams, mut stream_counts) =
+            (Vec::from_iter(self.streams.values().filter(is_usable)), BTreeMap::<_, usize>::new());
+        streams.iter().for_each(|stream| *stream_counts.entry(stream.owner).or_default() += 1);
+        streams
+            .into_iter()
             .map(move |stream| (stream.weight.div_ceil(stream_counts[&stream.owner]), &stream.entries[..]))
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use tiercert_types::{Block, ClientId, ValidatorIndex};
 
 use super::{
+    cuts::Cuts,
     failover::{FailedSources, LaneState, Progress},
     offers::Offers,
     publisher::{get_max_batch_bytes, scale_to_batch},
@@ -195,13 +196,15 @@ impl Intake {
     fn check_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
         let (state, Some(source)) = (self.get_lane_state(store, context), self.source) else { return };
         let window_bytes = self.compute_window_bytes(context);
-        let Stream { progress, sender, untaken_bytes, moved_at_us, .. } = &mut self.stream;
+        let Stream { progress, sender, untaken_bytes, moved_at_us, limited_until_us, .. } = &mut self.stream;
         self.finality_us = progress.remove_final_entries(pool, context).unwrap_or(self.finality_us);
         // After a lost message, the entries can reach a block by another way and leave the window full for good.
         let is_blocked = progress.is_settled()
             && *untaken_bytes >= window_bytes
             && *moved_at_us + context.timeouts.hedge_us <= context.now.monotonic_us;
+        let is_held_back = *untaken_bytes >= window_bytes && context.now.monotonic_us < *limited_until_us;
         let has_failed = progress.has_stalled(state, self.failed_sources.count(), store, context)
+            || progress.poll_false_limit((source, is_held_back), store, context, outbox)
             || progress.poll_silence((source, sender), store, context, outbox);
         let needs_hedge =
             has_failed || (state == LaneState::Offering && progress.poll_hedge(context, outbox));
@@ -219,10 +222,16 @@ impl Intake {
         }
     }
 
-    pub fn update_source(&mut self, pool: &Pool, store: &Store, context: &Context, outbox: &mut Outbox) {
+    pub fn update_source(
+        &mut self,
+        pool: &Pool,
+        (store, cuts): (&Store, &Cuts),
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         self.check_source(pool, store, context, outbox);
         let has_backlog = pool.get_memory_bytes() > HEDGE_BYTES;
-        let source = self.failed_sources.select_source(self.source, has_backlog, store, context);
+        let source = self.failed_sources.select_source(self.source, has_backlog, (store, cuts), context);
         if self.source.replace(source) != Some(source) {
             // The wall clock orders the streams of a restarted validator after its earlier ones.
             let stream_id = context.now.wall_us.max(self.stream.sender.stream_id + 1);

@@ -61,16 +61,16 @@ impl Lanes {
                 self.needs_pass |=
                     self.intake.handle_receipt((sender, stream_id), taken_count, is_limited, context);
             }
-            LaneMessage::Offer { segment, view, destination: None } => {
-                return self.inbox.insert_offer(sender, segment, view, chain, context);
+            LaneMessage::Offer { segment, view, base, destination: None } => {
+                return self.inbox.insert_offer(sender, segment, (view, base), chain, context);
             }
-            LaneMessage::Offer { segment, view, destination: Some(destination) } => {
+            LaneMessage::Offer { segment, view, base, destination: Some(destination) } => {
                 if destination.as_usize() < config.validator_count
                     && is_source(sender, &context.get_current_roles(), &config.topology)
                 {
                     outbox.send(
                         [destination],
-                        Message::Lane(LaneMessage::Offer { segment, view, destination: None }),
+                        Message::Lane(LaneMessage::Offer { segment, view, base, destination: None }),
                     );
                 } else {
                     return sum_cost_us(&segment.entries);

@@ -10,6 +10,7 @@
 //! fetched as if its body had arrived whole.
 
 mod acknowledger;
+mod bases;
 mod closing;
 mod cuts;
 mod failover;
@@ -48,7 +49,7 @@ use self::{
 };
 use super::{
     pool::Pool,
-    proposals::Proposals,
+    proposals::{Arrival, Proposals},
     sources::{is_source, iter_sources, list_relay_peers},
 };
 use crate::{
@@ -93,10 +94,10 @@ fn limit_work(max_work: Work, context: &Context) -> Work {
 impl Lanes {
     pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
         Self {
-            intake: Intake::new(Offers::new(context.create_rng(1))),
+            intake: Intake::new(Offers::for_entry_validator(context.create_rng(1))),
             needs_pass: false,
             sync_rate: SyncRate::default(),
-            source: Source::new(Publisher::new(signer), Offers::new(context.create_rng(2))),
+            source: Source::new(Publisher::new(signer), Offers::for_source(context.create_rng(2))),
             store: Store::default(),
             acknowledger: Acknowledger::default(),
             inbox: Inbox::default(),
@@ -132,6 +133,11 @@ impl Lanes {
         self.cuts.is_behind = false;
         for assembly in proposals.iter_assemblies_mut() {
             self.cuts.poll_cut(assembly, &self.store, chain, context, outbox);
+        }
+        if let Some(bases) = &mut self.source.offers.bases
+            && proposals.get_arrival(chain.get_view()) == Arrival::Complete
+        {
+            bases.arrived_view = chain.get_view();
         }
         self.cuts.update_exclusions(&self.store, context);
         self.prompt_body_bytes =
@@ -188,7 +194,7 @@ impl Lanes {
                 && !pending_ids.contains(id)
                 && index.get_height(id, expires_at_ms).is_none()
         };
-        let streams = Vec::from_iter(self.inbox.iter_streams().map(|(weight, entries)| {
+        let streams = Vec::from_iter(self.inbox.iter_streams(parent, chain).map(|(weight, entries)| {
             (weight, Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction)), entries)
         }));
         let mut feeds = Vec::new();
@@ -226,7 +232,7 @@ impl Lanes {
 
     /// Chooses the source for the transactions of `pool`.
     pub fn update_source(&mut self, pool: &Pool, context: &Context, outbox: &mut Outbox) {
-        self.intake.update_source(pool, &self.store, context, outbox);
+        self.intake.update_source(pool, (&self.store, &self.cuts), context, outbox);
     }
 
     /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.

@@ -1,22 +1,25 @@
 //! Streams transactions to the next proposer, whose block then carries them inline.
 //!
-//! Each proposer gets all that is not final, so none depends on the block before its own.
+//! A source offers what follows a [base](super::bases). An entry validator offers all that is not final.
 
 use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tiercert_types::{ValidatorIndex, View};
+use tiercert_consensus::BlockId;
+use tiercert_types::{Block, ValidatorIndex, View};
 
 use super::{
+    bases::{Bases, extends_base, is_proposer_absent},
     closing::find_closing,
+    selection::PendingIds,
     stream::{MAX_INTERVAL_US, MIN_INTERVAL_US, StreamSender},
 };
 use crate::{
     chain::Chain,
     data::sources::{is_source, iter_sources},
     message::{LaneEntry, LaneMessage, Message},
-    overlay::{context::Context, failures::Failure, outbox::Outbox},
+    overlay::{context::Context, outbox::Outbox},
 };
 
 /// For jitter, and for the hop in a transit region.
@@ -29,6 +32,9 @@ struct OfferedStream {
     /// The entries with a lower number have been sent.
     next_number: u64,
     sent_bytes: usize,
+    base: Option<BlockId>,
+    /// The base of the first stream to this proposer. A later stream may have come too late.
+    first_base: Option<BlockId>,
 }
 
 pub struct Offers {
@@ -36,13 +42,12 @@ pub struct Offers {
     rng: ChaCha8Rng,
     streams: BTreeMap<(View, ValidatorIndex), OfferedStream>,
     send_at_us: u64,
+    pub bases: Option<Bases>,
 }
 
 /// The views that get offers. If views take longer than slots, the one before `first_reachable` is still open too.
 fn iter_offered_views(first_reachable: View, chain: &Chain, context: &Context) -> impl Iterator<Item = View> {
-    let is_absent = |offset: &u64| {
-        context.failures.get_failure(chain.get_proposer(first_reachable + *offset)) >= Some(Failure::Absent)
-    };
+    let is_absent = |offset: &u64| is_proposer_absent(first_reachable + *offset, chain, context);
     let last_view = first_reachable + (0..MAX_SKIPPED_COUNT).take_while(is_absent).count() as u64;
     (chain.get_view() + 1).clamp(first_reachable.saturating_sub(1), first_reachable).iter_through(last_view)
 }
@@ -56,8 +61,50 @@ fn select_transit(region: usize, context: &Context) -> Option<ValidatorIndex> {
 }
 
 impl Offers {
-    pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { rng, streams: BTreeMap::new(), send_at_us: 0 }
+    pub fn for_entry_validator(rng: ChaCha8Rng) -> Self {
+        Self { rng, streams: BTreeMap::new(), send_at_us: 0, bases: None }
+    }
+
+    pub fn for_source(rng: ChaCha8Rng) -> Self {
+        Self { bases: Some(Bases::default()), ..Self::for_entry_validator(rng) }
+    }
+
+    /// Returns the block after which new streams start, if they have a base.
+    fn predict_parent<'a>(
+        &mut self,
+        chain: &'a Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<&'a Block> {
+        let bases = self.bases.as_mut()?;
+        let parent = bases.predict_parent(chain, context, &mut outbox.timers);
+        let stream = self.streams.get(&(parent.header.get_view(), parent.header.get_proposer()));
+        if stream.and_then(|stream| stream.first_base).is_some_and(|base| !extends_base(parent, base, chain))
+        {
+            bases.suspend();
+        }
+        (!bases.is_suspended()).then_some(parent)
+    }
+
+    /// Starts or replaces the stream of `key`. It omits the first of `entries`, as far as the branch of `parent` has them.
+    fn start_stream(
+        &mut self,
+        key: (View, ValidatorIndex),
+        parent: Option<&Block>,
+        entries: impl Iterator<Item = (u64, LaneEntry)>,
+        chain: &Chain,
+    ) {
+        let omitted = parent.and_then(|parent| {
+            let pending_ids = PendingIds::new(chain, parent.hash);
+            let included =
+                entries.take_while(|(_, entry)| pending_ids.contains(&entry.transaction.compute_id()));
+            let base = BlockId { height: parent.header.get_height(), block_hash: parent.hash };
+            included.last().map(|(number, _)| (number + 1, base))
+        });
+        let (next_number, base) = omitted.map_or((0, None), |(number, base)| (number, Some(base)));
+        let first_base = self.streams.get(&key).map_or(base, |replaced| replaced.first_base);
+        let sender = StreamSender::new(self.rng.random());
+        self.streams.insert(key, OfferedStream { sender, next_number, sent_bytes: 0, base, first_base });
     }
 
     /// `iter_from` yields the entries from a number on, each with its number. A proposer gets `max_bytes` of them, and
@@ -72,15 +119,24 @@ impl Offers {
     ) {
         let (closing, now_us) = (find_closing(LEAD_US, View::ZERO, chain, context), context.now.monotonic_us);
         outbox.timers.wake_at(closing.time_us);
+        let parent = self.predict_parent(chain, context, outbox);
         self.streams.retain(|(view, _), _| *view >= chain.get_view());
         let mut has_sent = false;
         for view in iter_offered_views(closing.view, chain, context) {
             let proposer = chain.get_proposer(view);
-            let stream = self.streams.entry((view, proposer)).or_insert_with(|| OfferedStream {
-                sender: StreamSender::new(self.rng.random()),
-                next_number: 0,
-                sent_bytes: 0,
-            });
+            let needs_start = match self.streams.get(&(view, proposer)) {
+                Some(stream) => stream
+                    .base
+                    .is_some_and(|base| parent.is_none_or(|parent| !extends_base(parent, base, chain))),
+                None => self
+                    .bases
+                    .as_ref()
+                    .is_none_or(|bases| bases.poll_start(view, chain, context, &mut outbox.timers)),
+            };
+            if needs_start {
+                self.start_stream((view, proposer), parent, iter_from(0), chain);
+            }
+            let Some(stream) = self.streams.get_mut(&(view, proposer)) else { continue };
             if stream.sent_bytes >= max_bytes
                 || iter_from(stream.next_number).next().is_none()
                 || (stream.sent_bytes > 0 && !outbox.timers.poll(self.send_at_us))
@@ -98,7 +154,12 @@ impl Offers {
                 .filter(|_| view == closing.view && closing.direct_time_us <= now_us)
                 .and_then(|region| select_transit(region, context));
             for segment in stream.sender.build_segments(entries) {
-                let offer = LaneMessage::Offer { segment, view, destination: transit.map(|_| proposer) };
+                let offer = LaneMessage::Offer {
+                    segment,
+                    view,
+                    base: stream.base,
+                    destination: transit.map(|_| proposer),
+                };
                 outbox.send([transit.unwrap_or(proposer)], Message::Lane(offer));
             }
             has_sent = true;

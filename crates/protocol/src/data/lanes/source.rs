@@ -52,7 +52,7 @@ struct OrderedEntry {
 pub struct Source {
     pub queue: Queue,
     pub publisher: Publisher,
-    offers: Offers,
+    pub offers: Offers,
     is_offering: bool,
     /// The monotonic time from which the load may be offered again. Each switch repeats what is not final.
     batches_until_us: u64,

@@ -198,11 +198,15 @@ impl Window {
         }
     }
 
-    /// Limits the lane while an acknowledgement is late. A full window is no such sign, since bursts fill it on idle links.
-    pub fn detect_queueing(&mut self, context: &Context, timers: &mut Timers) {
-        let timeout_us = self.get_late_us(context);
-        if self.get_oldest().is_some_and(|(_, sent_at_us)| timers.poll(sent_at_us + timeout_us)) {
-            self.limit_lane(context);
+    /// The monotonic time from which the oldest batch is late.
+    fn get_late_at_us(&self, context: &Context) -> Option<u64> {
+        self.get_oldest().map(|(_, sent_at_us)| sent_at_us + self.get_late_us(context))
+    }
+
+    /// Causes a pass when the lane becomes limited.
+    pub fn detect_queueing(&self, context: &Context, timers: &mut Timers) {
+        if let Some(late_at_us) = self.get_late_at_us(context) {
+            timers.poll(late_at_us);
         }
     }
 
@@ -210,7 +214,11 @@ impl Window {
         self.limited_until_us = context.get_deadline_us(LIMITED_US);
     }
 
+    /// A late batch limits the lane, but beyond its acknowledgement only if no repair explains the delay. A full window is no
+    /// such sign, since bursts fill it on idle links.
     pub fn is_limited(&self, context: &Context) -> bool {
-        context.now.monotonic_us < self.limited_until_us
+        let now_us = context.now.monotonic_us;
+        now_us < self.limited_until_us
+            || self.get_late_at_us(context).is_some_and(|time_us| time_us <= now_us)
     }
 }
