@@ -24,6 +24,8 @@ const MAX_SYNC_COUNT: u64 = 8;
 const MAX_SYNC_RATIO: u64 = 16;
 /// With longer syncs, readiness has no time to spare for a delayed saved certificate.
 const MAX_SHARED_SYNC_US: u64 = 200_000;
+/// The syncs that the validators of a shared disk request together take at most this multiple of the median one.
+const SHARED_SYNC_LEAD_COUNT: u64 = 4;
 /// After this many longer syncs in a row, the log uses group commit.
 const SLOW_SYNC_COUNT: usize = 3;
 
@@ -239,10 +241,19 @@ impl Timeouts {
     }
 
     /// For how long a saved certificate may wait for the sync of a vote: up to 150 ms, and little on a fast disk.
-    /// It follows the median, because a wait for a core also lengthens single samples.
     pub fn get_shared_sync_wait_us(&self) -> u64 {
+        self.scale_median_sync_us(MAX_SYNC_COUNT)
+    }
+
+    /// It waits only from this long before a slot on. An earlier sync has left the disk's queue when the vote needs it.
+    pub fn get_shared_sync_lead_us(&self) -> u64 {
+        self.scale_median_sync_us(SHARED_SYNC_LEAD_COUNT)
+    }
+
+    /// It follows the median, because a wait for a core also lengthens single samples.
+    fn scale_median_sync_us(&self, sync_count: u64) -> u64 {
         match self.sync_samples.get_high_us() {
-            ..=MAX_SHARED_SYNC_US => (MAX_SYNC_COUNT * self.sync_samples.get_median_us()).min(self.delay_us),
+            ..=MAX_SHARED_SYNC_US => (sync_count * self.sync_samples.get_median_us()).min(self.delay_us),
             _ => 0,
         }
     }

@@ -567,7 +567,7 @@ impl Validator {
             traces.record_height(height, |trace| &mut trace.full_us, now);
         }
         let previous_height = chain.get_saved_height();
-        chain.deliver_saved(log, self.context.timeouts.get_shared_sync_wait_us(), &mut self.outbox.timers);
+        chain.deliver_saved(log, &self.context.timeouts, &mut self.outbox.timers);
         for height in (previous_height + 1).iter_through(chain.get_saved_height()).rev().take(TRACE_COUNT) {
             traces.record_height(height, |trace| &mut trace.saved_us, now);
         }
@@ -598,7 +598,7 @@ impl Validator {
             let Some(permit) = self.drain.filter_permit(permit) else { continue };
             match permit {
                 Permit::Proposal(permit) => {
-                    let nonce_root = self.freshness.seal_root(context, outbox);
+                    let nonce_root = self.freshness.seal_root(context);
                     let executions = self.executions.select_executions(&permit.parent);
                     let block = seal_block(
                         &permit,

@@ -37,6 +37,7 @@ use crate::{
     next_epoch::NextEpoch,
     schedule::{CONNECT_AHEAD_VIEWS, Parent, build_epoch_root},
     time::Timers,
+    timeouts::Timeouts,
 };
 
 const RECENT_HEADER_COUNT: usize = 64;
@@ -563,8 +564,8 @@ impl Chain {
     }
 
     /// Appends the highest saved certificate once its height is full, and delivers it once that record is durable.
-    /// If the next slot begins within `max_wait_us`, the record waits that long for the sync of a vote.
-    pub fn deliver_saved(&mut self, log: &mut Log, max_wait_us: u64, timers: &mut Timers) {
+    /// If the next slot is near, the record waits for the sync of a vote.
+    pub fn deliver_saved(&mut self, log: &mut Log, timeouts: &Timeouts, timers: &mut Timers) {
         while let Some((saved, _)) = self.unsynced_saved.pop_front_if(|(_, sync_id)| log.is_synced(*sync_id))
         {
             self.delivered_saved_height = saved.get_height();
@@ -582,9 +583,11 @@ impl Chain {
             let saved = SavedCertificate { epoch: self.config.epoch, height: height.0, signers, signature };
             if self.unsynced_saved.is_empty() {
                 let slot_ms = self.config.slots.get_time_ms(self.tree.get_root().header.slot + 1);
-                let deadline_us = timers.now.monotonic_us + max_wait_us;
-                let is_vote_near = timers.now.to_monotonic_us(slot_ms) <= deadline_us;
-                self.saved_sync_at_us = if is_vote_near { deadline_us } else { 0 };
+                let now_us = timers.now.monotonic_us;
+                let is_vote_near =
+                    timers.now.to_monotonic_us(slot_ms) <= now_us + timeouts.get_shared_sync_lead_us();
+                self.saved_sync_at_us =
+                    if is_vote_near { now_us + timeouts.get_shared_sync_wait_us() } else { 0 };
             }
             self.unsynced_saved.push_back((saved.clone(), log.get_next_sync()));
             log.append(Record::Saved(saved));

@@ -179,11 +179,15 @@ impl<'a> Tree<'a> {
 
     /// The other members of this validator's cell that need the block. Each relay counts down from itself, so that few
     /// send to one member's link at a time. Counting up would align relays that get their stripes one after another.
+    ///
+    /// A small body congests no link within a host. There all relays use one order, so that the first members vote early.
     pub fn list_members(&self) -> Vec<ValidatorIndex> {
         let config = &self.context.config;
         let mut members = config.get_cell_members().to_vec();
         members.retain(|member| ![config.index, self.proposal.header.get_proposer()].contains(member));
-        members.sort_unstable_by_key(|&member| (member > config.index, Reverse(member)));
+        if !(self.is_repair_cheap() && config.topology.is_host_cell(self.cell)) {
+            members.sort_unstable_by_key(|&member| (member > config.index, Reverse(member)));
+        }
         members
     }
 

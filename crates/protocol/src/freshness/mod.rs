@@ -16,7 +16,7 @@ mod receipts;
 use tiercert_types::{Block, Hash, Height, ValidatorIndex, View};
 
 use self::{
-    gatherer::{NonceSet, ShardGatherer},
+    gatherer::{NonceSet, SenderTree, ShardGatherer},
     receipts::Receipts,
 };
 use crate::{
@@ -42,6 +42,8 @@ pub struct Freshness {
     pub gatherer: ShardGatherer,
     /// The roots of the gatherers, for this validator's next block.
     roots: NonceSet,
+    /// The tree of this validator's last block, until its paths are sent.
+    sealed_tree: Option<SenderTree>,
     receipts: Receipts,
     view: View,
     /// The time of the slot for which the last nonce was scheduled.
@@ -65,7 +67,8 @@ enum NonceRoute {
 impl Freshness {
     /// Drops the nonces of peers, whose indices end with their epoch.
     pub fn enter_epoch(self) -> Self {
-        Self { gatherer: ShardGatherer::default(), roots: NonceSet::default(), view: View::ZERO, ..self }
+        let (gatherer, roots, sealed_tree) = Default::default();
+        Self { gatherer, roots, sealed_tree, view: View::ZERO, ..self }
     }
 
     /// Whether a final block covers a nonce of this process, which therefore started before that block was built.
@@ -94,13 +97,12 @@ impl Freshness {
         }
     }
 
-    /// Returns the `nonce_root` of this validator's next block, and sends its paths.
-    pub fn seal_root(&mut self, context: &Context, outbox: &mut Outbox) -> Hash {
+    /// Returns the `nonce_root` of this validator's next block. [`Freshness::poll`] sends the paths, after that block.
+    pub fn seal_root(&mut self, context: &Context) -> Hash {
         let tree = self.roots.build_tree(context);
-        tree.send_paths(&NoncePath::default(), outbox);
         self.receipts.insert(context.config.index, tree.get_root(), context.now.monotonic_us, context);
         self.roots = NonceSet::default();
-        tree.get_root()
+        self.sealed_tree.insert(tree).get_root()
     }
 
     /// Must see every block that is delivered at the preliminary level.
@@ -135,6 +137,9 @@ impl Freshness {
     }
 
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        if let Some(tree) = self.sealed_tree.take() {
+            tree.send_paths(&NoncePath::default(), outbox);
+        }
         self.receipts.update_child(chain, context);
         let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
         let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + 1);

@@ -13,13 +13,20 @@ use super::{
 };
 use crate::keys::Verifier;
 
+/// A shard of at least this size sends an early sum of this part of its votes, for one more pairing check.
+/// See `journal/ordinary-load.md`.
+const MIN_EARLY_SHARD_SIZE: usize = 16;
+const EARLY_SUM_DIVISOR: usize = 4;
+
 #[derive(Default)]
 pub struct Combiner {
     unverified: BTreeMap<ValidatorIndex, Signature>,
     verified: Option<Aggregate>,
     rejected: BTreeSet<ValidatorIndex>,
     verify_at_us: Option<u64>,
+    /// Excludes the early sum.
     batch_count: u32,
+    has_checked_votes: bool,
     transmission: Transmission,
 }
 
@@ -60,6 +67,15 @@ impl Combiner {
             Some(self.verify_at_us.unwrap_or(u64::MAX).min(context.get_deadline_us(delay_us)));
     }
 
+    /// The quorum often needs only a few votes of the last region, so the first part of a large shard does not wait for the rest.
+    fn is_early_sum_due(&self, status: &StatementStatus, context: &Context) -> bool {
+        let member_count = context.config.get_shard_members().len();
+        !self.has_checked_votes
+            && status.is_urgent()
+            && member_count >= MIN_EARLY_SHARD_SIZE
+            && EARLY_SUM_DIVISOR * self.unverified.len() >= member_count
+    }
+
     /// Returns the number of invalid votes.
     fn verify_batch(
         &mut self,
@@ -68,7 +84,7 @@ impl Combiner {
         context: &Context,
         outbox: &mut Outbox,
     ) -> usize {
-        self.batch_count += 1;
+        self.has_checked_votes = true;
         let votes: Vec<_> = std::mem::take(&mut self.unverified).into_iter().collect();
         let parts: Vec<_> = votes
             .iter()
@@ -100,10 +116,13 @@ impl Combiner {
     ) -> usize {
         let (statement, mut invalid_count) = (status.statement, 0);
         let vote_count = self.unverified.len() + self.verified.as_ref().map_or(0, |sum| sum.signers.count());
-        if status.is_worth_verifying(vote_count, context.config.get_shard_members().len())
-            && self.verify_at_us.take_if(|verify_at_us| outbox.timers.poll(*verify_at_us)).is_some()
-        {
-            invalid_count = self.verify_batch(statement, verifier, context, outbox);
+        if status.is_worth_verifying(vote_count, context.config.get_shard_members().len()) {
+            let is_due =
+                self.verify_at_us.take_if(|verify_at_us| outbox.timers.poll(*verify_at_us)).is_some();
+            self.batch_count += u32::from(is_due);
+            if (is_due && !self.unverified.is_empty()) || self.is_early_sum_due(status, context) {
+                invalid_count = self.verify_batch(statement, verifier, context, outbox);
+            }
         }
         if let Some(aggregate) = &self.verified {
             let route = Route::Aggregators { region: context.config.region };

@@ -49,6 +49,11 @@ impl StatementStatus<'_> {
         outbox.send(recipients, Message::Votes(votes));
     }
 
+    /// Whether a round waits for its certificate.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self.statement, Statement::Store { .. })
+    }
+
     /// A faulty validator can invent any number of blocks, but a majority of `member_count` voters only a few.
     pub fn is_worth_verifying(&self, vote_count: usize, member_count: usize) -> bool {
         self.is_known || 2 * vote_count > member_count
@@ -203,7 +208,7 @@ impl QuorumTally {
         let (sum, parts) =
             (self.sums.get_mut(&origin)?, keys.iter().map(|key| &self.parts[key]).collect::<Vec<_>>());
         let vote_count: usize = parts.iter().map(|part| part.signers.count()).sum();
-        let is_urgent = !matches!(status.statement, Statement::Store { .. });
+        let is_urgent = status.is_urgent();
         let has_grown = is_urgent && 100 * (vote_count - sent_count) >= GROWTH_PERCENTAGE * sent_count;
         if !status.is_worth_verifying(vote_count, context.config.topology.regions[origin].len())
             || !(has_grown || outbox.timers.poll(sum.verify_at_us))
