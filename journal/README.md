@@ -64,6 +64,7 @@ Bugs:
 - [cpu-roofline](cpu-roofline.md): a validator's CPU time for one block
 - [cpu-at-the-peak](cpu-at-the-peak.md): from 25,000 transactions a second on, and the cost of lanes at the ordinary load
 - [critical-path-cpu](critical-path-cpu.md)
+- [ordinary-load](ordinary-load.md): early sums, and what remains above the network floor
 - [one-machine-timing](one-machine-timing.md): the gain of each optimization
 
 ## Epochs and key ceremonies

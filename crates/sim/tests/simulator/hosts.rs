@@ -54,11 +54,11 @@ fn measure_answer_us(simulation: &mut Simulation, peer: usize) -> Result<u64, ti
 
 #[test]
 fn first_message_over_a_closed_connection_takes_five_delays() -> TestResult {
-    let mut simulation = start_cluster(Config { models_connections: true, ..Config::new(60) })?;
+    let mut simulation = start_cluster(Config { models_connections: true, ..Config::new(120) })?;
     simulation.run_for(4 * SECOND)?;
-    // The processes from 40 on are 80 ms away.
+    // The processes from 80 on are 80 ms away. In a smaller set, the roles and probes of process 0 may connect it to all of them.
     let mut delay_counts = Vec::new();
-    for peer in 40..50 {
+    for peer in 80..100 {
         let times_us = [measure_answer_us(&mut simulation, peer)?, measure_answer_us(&mut simulation, peer)?];
         delay_counts.push(times_us.map(|time_us| time_us / (80 * MILLISECOND)));
     }

@@ -247,11 +247,7 @@ fn overload_leaves_validators_ready_at_long_intervals() {
     }
 }
 
-/// A known issue: `journal/lanes-only.md`.
 #[test]
-#[should_panic(expected = "misses in 64 seeds")]
 fn overload_of_one_validator_leaves_validators_ready_with_blocks_every_5_s() {
-    crate::trials::bound_known_misses(&[("refusals by validators that are not ready", 3200)], || {
-        check_readiness_under_overload(5000, 1, 64)
-    });
+    check_readiness_under_overload(5000, 1, 64);
 }
