@@ -72,7 +72,7 @@ impl Route {
         let (sequence, absent) = (batch_id.map(|id| id.sequence), proposal.absent.as_ref());
         let lanes = roles.relays.select_lanes(sequence.map_or(proposal.header.get_view(), View), absent);
         let cell_relays =
-            roles.relays.list_cell_relays(config.topology.get_cell(config.index), absent).map(Vec::from);
+            roles.relays.list_cell_relays(config.topology.get_cell(config.index), absent, sequence);
         let route = Self { roles, sequence, lanes, relays: Default::default(), cell_relays };
         Self { relays: route.list_relays(config.region, &config.topology), ..route }
     }
@@ -227,7 +227,11 @@ impl<'a> Tree<'a> {
     pub fn list_cell_relays(&self, index: usize) -> Vec<ValidatorIndex> {
         let config = &self.context.config;
         let relays = self.route.roles.relays.get_cells(config.region).iter().filter_map(|&cell| {
-            let cell_relays = self.route.roles.relays.list_cell_relays(cell, self.proposal.absent.as_ref());
+            let cell_relays = self.route.roles.relays.list_cell_relays(
+                cell,
+                self.proposal.absent.as_ref(),
+                self.route.sequence,
+            );
             self.select_cell_relay(cell_relays.as_deref(), index)
         });
         relays.filter(|relay| ![config.index, self.proposal.header.get_proposer()].contains(relay)).collect()

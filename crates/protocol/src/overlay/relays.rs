@@ -5,7 +5,7 @@
 //! nobody detects them, and the change opens no connection. A proposal names the validators that its proposer
 //! found absent, and its stripes take lanes without them.
 
-use std::{borrow::Cow, sync::Arc};
+use std::sync::Arc;
 
 use tiercert_types::{Bitmap, ValidatorIndex, View};
 
@@ -156,20 +156,29 @@ impl Relays {
     }
 
     /// As [`Relays::get_cell_relays`], with the cell's further repairers in place of `absent` relays.
+    ///
+    /// On a crowded host, all repairers take turns by the `sequence` of a batch. A relay sends its stripes to every member, which
+    /// would take more than the part of a busy host's cores that one thread gets.
     pub fn list_cell_relays(
         &self,
         cell: usize,
         absent: Option<&Bitmap>,
-    ) -> Option<Cow<'_, [ValidatorIndex]>> {
-        let relays = self.get_cell_relays(cell)?;
-        let Some(absent) = absent else { return Some(relays.into()) };
-        let mut spares = self.cell_repairers[cell]
-            .iter()
-            .filter(|&spare| !relays.contains(spare) && !absent.contains(*spare));
+        sequence: Option<u64>,
+    ) -> Option<Vec<ValidatorIndex>> {
+        let (count, mut repairers) = (self.get_cell_relays(cell)?.len(), self.cell_repairers[cell].clone());
+        let is_crowded =
+            self.topology.is_host_cell(cell) && self.topology.cells[cell].members.len() > HOST_REPAIRER_COUNT;
+        if let Some(sequence) = sequence.filter(|_| is_crowded) {
+            let length = repairers.len();
+            repairers.rotate_left((sequence % length as u64) as usize * count % length);
+        }
+        let is_absent = |validator: &ValidatorIndex| absent.is_some_and(|absent| absent.contains(*validator));
+        let relays = &repairers[..count];
+        let mut spares = repairers.iter().filter(|&spare| !relays.contains(spare) && !is_absent(spare));
         Some(
             relays
                 .iter()
-                .map(|relay| if absent.contains(*relay) { *spares.next().unwrap_or(relay) } else { *relay })
+                .map(|relay| if is_absent(relay) { *spares.next().unwrap_or(relay) } else { *relay })
                 .collect(),
         )
     }
