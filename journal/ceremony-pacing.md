@@ -35,3 +35,36 @@ Dealers now take turns, so that a proposer gets about two blocks. The timeout co
 | Only the first few dealers offer | A faulty one then blocks the others until its timeout |
 | A smaller window of dealers | It cannot fill the larger blocks of `dkg` |
 | Compressed commitments, 43% smaller | Decompression costs 30 times the addition, on every node |
+
+## Half the rate at share width 6
+
+On 39 machines, 150 of 167 dealings took 585 s: 0.5 MB/s of the 1 MB/s that the limit allows. I had no block sizes from that run, so these causes were found by reading, and then shown in the simulator.
+
+- **Offers opened their connections.** A forwarder offers to the proposer of the next view, about 800 ms before its slot. A distant path opens after 950 ms, and cold TCP needs four round trips for 130 KB.
+  At width 1, 49 dealers offer one fragment each. At width 6, eight offer four each, and they have consecutive indices, and so one region. Forwarders of fragments now connect four views ahead.
+- **System data counted as load.** A source keeps to offers while the blocks are small, and measured whole bodies. So each ceremony moved the transactions into batches: three more trees of stripes
+  in each round, whose small spreads then bounded the system data.
+
+| Simulator, 100 validators, 12 blocks | Handshakes that an offer of chunks started | Messages with stripes of batches | System data in a block |
+|---|---|---|---|
+| Before | 60 | 3,102 | 473 to 491 KB |
+| After | 0 | 0 | The same |
+
+The simulator has no slow start, so it shows the mechanisms and not the loss. Two runs with emulated packets were useless, because other work saturated the machine.
+
+## Each dealing was stored twice
+
+A node wrote each fragment to a temporary file, beside its block. That was 0.68 of the 0.9 GB for each validator at width 6, and its writeback shared a disk with the log's syncs.
+A node now keeps the latest 32 MiB in memory, which is twice the window of dealers, and otherwise reads the fragment's block. So only an exclusion, a late complaint or a replay reads a block again.
+With a cache of 0 bytes, `scenarios/changes/under-faults.toml` still met its limits.
+
+## What a ceremony costs inside a round
+
+Beside 500 KB more in each proposal, a node computes for about 4 s at width 1. With 42 nodes on 8 cores, that occupies every core for about 40 rounds, and a p99 allows 4.
+The `ceremony` thread has five nice levels, but the harness runs its nodes under `SCHED_BATCH`, where a woken thread waits for the end of a time slice.
+
+| One core with five busy threads, and 15 hops of 1.5 ms. Two noisy runs each | Median wait for all hops |
+|---|---|
+| Nice 5 | 36, 37 ms |
+| Nice 19 | 29, 28 ms |
+| `SCHED_IDLE` | 1.2, 1.5 ms |

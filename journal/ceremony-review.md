@@ -67,3 +67,42 @@ I read `dkg` at aaf122a. The public group secret of its setup chain forges only 
 last blocks are signed with the real shares, but under another chain id. That chain is then deleted, so unlike later shares, `share.key` needs a backup.
 
 Not reviewed: `blst`, timing and memory side channels beyond the choice of constant-time functions, and the forced handover.
+
+## A second review
+
+Another model, which had written none of that code either, read every change of `crates/dkg` and of the ceremony's cryptography since 5495b0f, and the
+forced handover with its endorsements. This is again a model's review, and neither a human audit nor a proof. **It found one way to learn a share that a correct validator uses.** That is fixed.
+
+### A checkpoint could select other dealings
+
+The first review rests on "a validator masks with one sum for each change". Pruning later let a node fetch its checkpoint from an archive, which it does not trust.
+Signatures cover each approval in it, but not their order, and that order is the order of the dealers. A fragment names its dealer by rank. So an archive that swaps
+two approvals makes the victim ignore one dealing, and count a spare one. Attestations name no dealings, so the victim also froze, and published its mask with that other sum.
+
+Let j and k be the only correct dealers that the chain counts. The chain reveals S(x) + Aj(x) + Ak(x) for every x, apart from what faulty dealers know. One false checkpoint
+can yield S(x) + Aj(x), and a second S(x) + Ak(x). The three give the victim's share S(x). That takes f faulty validators, a faulty archive, and a victim that fetches its checkpoint twice during one change.
+With one fetch, the victim attests to dealings that it has not checked, so a faulty dealer can deny it its share.
+
+Pending approvals had the same effect. They decide whether a forged approval is needed, and the first needed chunk that is not authentic ends the evaluation of a block.
+
+| Fix | Verdict |
+|---|---|
+| Attestations name the dealings | The set shrinks with each complaint, so all would attest again each time |
+| Order the dealers by a hash | It loses the preference for running validators, and leaves the pending approvals |
+| **The session id covers the whole state,** at the end of the block that completes the content | Equal ids then imply equal states from there on. A victim lacks t attestations. If f+1 victims share one false state, they run a separate session with its own dealings |
+
+Two tests replay a chain from such checkpoints. I did not run the recovery of a share.
+
+### The other changes
+
+| Change | Verdict |
+|---|---|
+| The session id in place of the change id | Sound. The dealing's proofs and keystream depend on it, and the participant's cache is keyed by it |
+| All n' attestations by default | Sound. With a lower `min_attestations`, the documented limit applies |
+| The wait of 32 proposers | It affects no secret: a censored complainant neither masks nor signs. It cannot censor a member of the new set by default. 32 faulty proposers in a row can deny a *leaver* its mask, and faulty validators can then stall that change, but not the chain |
+| Connections and the application as conditions of an attestation | They only withhold attestations |
+| Signatures in a checkpoint | They cover the chain, the epoch, the sequence number and the change, and their signers are distinct. `exposed_changes` is unsigned, so a node with a fetched checkpoint may list too few |
+| Dealings that are read again from blocks | I wrote that, so it is not reviewed. Each read is compared with the manifest, as before |
+| A forced last block | Sound under its stated assumptions. A faulty reporter can only name a certified block, and a certified block of a higher view descends from every final one. The close vote in view 0 adds to no other vote |
+| Endorsements | They only delay the one vote of a validator, so they cannot affect P1. Faulty validators can still split the votes, which is a known issue |
+| A forced handover during or after the masks | **The docs lacked a limit.** The roster of that change can compute its shares of the group secret, although it never took over. It counts as a past epoch |

@@ -31,7 +31,7 @@ The memory excludes the page cache of the temporary file.
 
 | Question | Options | Choice |
 |---|---|---|
-| Where dealings wait for complaints | Memory needs the chain data's size, and 898 MB for a later change among 1,000 | A temporary file, checked against the manifest at each read |
+| Where dealings wait for complaints | Memory needs the chain data's size, and 898 MB for a later change among 1,000 | At first a temporary file, and now [the blocks themselves](ceremony-pacing.md#each-dealing-was-stored-twice). Each read is checked against the manifest |
 | Who signs a chunk | Transport keys are cheapest, but f+1 leaked ones would then reveal the group secret. A BLS signature on each of 10,000 fragments would take about 11 s of pairings | A Schnorr signature of the vote key on each message, and hashes for the fragments |
 | When a change's content is published | With the first approval, any validator could add megabytes to the chain | After t approvals of its digest |
 | How many dealers send at once | All of them offer 339 MB to a proposer that takes 1.25 MB | A window of 16 MiB. Each completion or timeout asks the next |

@@ -8,7 +8,7 @@ The options were compared on paper.
 |---|---|
 | Replay the epoch from an archive | Right, but an epoch can last years |
 | A running hash of the system data in each block | It proves completeness, but is a new validity rule, and the freeze also counts the proposers of blocks without system data |
-| **Keep each approval's signature in the checkpoint** | A liar can omit or reorder approvals, but cannot start a change that t operators have not signed. The victim's attestation then matches nobody's |
+| **Keep each approval's signature in the checkpoint** | A liar can omit or reorder approvals, but cannot start a change that t operators have not signed. The victim's attestation matches nobody's only since the [session id covers the approvals](ceremony-review.md#a-second-review) |
 
 | The ceremony of the present shares | Result |
 |---|---|

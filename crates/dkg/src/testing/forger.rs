@@ -54,6 +54,12 @@ impl Forger<'_> {
         }
     }
 
+    /// Iterates over the dealers whose dealings count.
+    pub fn iter_dealers(&self) -> impl Iterator<Item = PartyIndex> {
+        let Progress { plan, dealers, .. } = self.get_progress();
+        dealers.iter_remaining().map(|(rank, _)| plan.get_dealer(rank).0)
+    }
+
     /// Complains whether or not the values match. With `is_key_wrong`, the revealed key decrypts to a mismatch.
     pub fn create_complaint(self, dealer: PartyIndex, is_key_wrong: bool) -> Chunk {
         let Progress { plan, dealers, .. } = self.get_progress();

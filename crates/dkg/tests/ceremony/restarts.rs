@@ -229,3 +229,15 @@ fn a_checkpoint_with_another_approval_yields_no_mask() {
     cluster.run_until(Step::Mask);
     assert_checkpoint_yields_no_mask(&cluster, &borsh::from_slice(&bytes).unwrap());
 }
+
+/// Whoever later obtains a dealer's keys and files must not be able to repeat its dealing.
+#[test]
+fn nothing_that_a_dealer_stores_determines_its_dealing() {
+    let mut cluster = start_resharing(None);
+    let [first, second] = [(); 2].map(|()| {
+        cluster.nodes[0].restart_participant();
+        collect_node_chunks(&mut cluster, 0)
+    });
+    assert_eq!([list_kinds(&first), list_kinds(&second)], [[ChunkKind::Manifest]; 2]);
+    assert_ne!(first, second);
+}

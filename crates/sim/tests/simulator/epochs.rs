@@ -181,7 +181,7 @@ fn damaged_block_of_an_earlier_epoch_is_repaired_by_validators_that_joined_later
 }
 
 /// Applies one random fault. A disk fault needs every set to have no other faulty validator.
-fn apply_fault(simulation: &mut Simulation, rng: &mut ChaCha8Rng, disk_victim: Option<ProcessId>) {
+pub fn apply_fault(simulation: &mut Simulation, rng: &mut ChaCha8Rng, disk_victim: Option<ProcessId>) {
     let all = Vec::from_iter(0..simulation.processes.len());
     let (process, duration_us) = (*all.choose(rng).unwrap(), rng.random_range(0..4 * SECOND));
     let group = Vec::from_iter(all.iter().copied().filter(|_| rng.random_bool(0.4)));

@@ -5,6 +5,7 @@ mod boundary;
 mod byzantine_roles;
 mod catch_up;
 mod censorship;
+mod cheating;
 mod clock_bounds;
 mod consensus;
 mod delay_changes;
