@@ -3,9 +3,9 @@
 use std::{ops::Range, time::Duration};
 
 use tiercert_network::testing::{ExcessPolicy, Path, Topology};
-use tiercert_types::{ValidatorIndex, development::Faults};
+use tiercert_types::{MAX_PAYLOAD_BYTES, ValidatorIndex, development::Faults};
 
-use crate::{Config, MILLISECOND, ProcessId, ProposalTactic, Simulation, Tactics};
+use crate::{Config, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics};
 
 /// Links at packet level, with the real transport.
 #[derive(Clone, Copy)]
@@ -32,6 +32,12 @@ pub struct Case {
     pub packet_links: Option<PacketLinks>,
     pub transactions_per_second: u64,
     pub payload_bytes: usize,
+    /// The transactions of this time are submitted at once, at its end.
+    pub burst_interval_us: u64,
+    /// Only this many of the validators get submissions.
+    pub max_entry_count: usize,
+    /// Each transaction is submitted to this many validators.
+    pub copy_count: usize,
     /// The validators that get no submission, and whose rounds do not count.
     pub faulty: Vec<ProcessId>,
     /// Gets `faulty`, before the load.
@@ -50,6 +56,9 @@ impl Case {
             packet_links: None,
             transactions_per_second,
             payload_bytes: 250,
+            burst_interval_us: 1,
+            max_entry_count: usize::MAX,
+            copy_count: 1,
             faulty: Vec::new(),
             prepare: |_, _| {},
             inject_fault: |_, _| {},
@@ -135,7 +144,7 @@ pub fn list_cases() -> Vec<Case> {
     let one_slow_link = PacketLinks { is_one_slow: true, ..QUEUED_LINKS };
     // With these f of 24 validators down, every quorum needs validator 0.
     let spare_validators = Vec::from_iter((3..24).step_by(3));
-    vec![
+    let mut cases = vec![
         Case::on_fast_links("ordinary", Config::new(24), 1000),
         Case::on_fast_links("ordinary-120", Config::new(120), 1000),
         Case::on_fast_links("rate-10000", Config::new(24), 10_000),
@@ -186,5 +195,33 @@ pub fn list_cases() -> Vec<Case> {
             simulation
                 .set_tactics(Tactics { proposals: ProposalTactic::LateSmallBlock, ..Tactics::default() });
         }),
+    ];
+    cases.extend(list_traffic_cases());
+    cases
+}
+
+/// Legal traffic of unusual shapes, without faults.
+fn list_traffic_cases() -> Vec<Case> {
+    let build_case = |name, rate| Case::on_fast_links(name, Config::new(24), rate);
+    let use_largest = |case| Case { payload_bytes: MAX_PAYLOAD_BYTES, ..case };
+    let use_bursts = |case| Case { burst_interval_us: 5 * SECOND, ..case };
+    vec![
+        Case { payload_bytes: 8, ..build_case("traffic-smallest", 60_000) },
+        use_largest(build_case("traffic-largest", 100)),
+        use_largest(build_case("traffic-largest-overload", 400)),
+        use_largest(Case {
+            transactions_per_second: 8,
+            ..Case::on_packet_links("traffic-largest-20-mbit", QUEUED_LINKS, 20, 20)
+        }),
+        Case { max_entry_count: 1, ..build_case("traffic-one-entry", 25_000) },
+        Case {
+            max_entry_count: 1,
+            ..Case::on_packet_links("traffic-one-entry-100-mbit", QUEUED_LINKS, 100, 20)
+        },
+        use_bursts(build_case("traffic-bursts", 5000)),
+        use_bursts(build_case("traffic-bursts-peak", 25_000).with_large_payloads()),
+        Case { copy_count: 24, ..build_case("traffic-copies", 25_000).with_large_payloads() },
+        Case { copy_count: 120, ..Case::on_fast_links("traffic-copies-120", Config::new(120), 1000) },
+        Case { copy_count: 24, ..Case::on_packet_links("traffic-copies-100-mbit", QUEUED_LINKS, 100, 10) },
     ]
 }

@@ -93,8 +93,10 @@ impl Record<'_> {
             ..Figures::default()
         };
         let is_accepted = |submission: &&Submission| {
-            submission.is_accepted
-                && self.simulation.find_late_refusal(submission.entry, submission.id).is_none()
+            // Another validator may have accepted a copy.
+            positions.contains_key(&submission.id)
+                || (submission.is_accepted
+                    && self.simulation.find_late_refusal(submission.entry, submission.id).is_none())
         };
         let (mut previous_positions, mut final_bytes, mut accepted_count) = (HashMap::new(), 0, 0);
         for Submission { id, entry, time_us, .. } in self.submissions.iter().filter(is_accepted) {

@@ -30,14 +30,21 @@ impl Clients<'_> {
     fn apply_load(&mut self, simulation: &mut Simulation, duration_us: u64) -> Result<(), Violation> {
         for _ in 0..duration_us / STEP_US {
             let time_us = simulation.get_time_us();
-            let due_count = (time_us - self.start_us) * self.case.transactions_per_second / SECOND;
+            let elapsed_us = time_us - self.start_us;
+            let due_us = elapsed_us - elapsed_us % self.case.burst_interval_us;
+            let due_count = due_us * self.case.transactions_per_second / SECOND;
             for number in self.submissions.len()..due_count as usize {
                 let mut payload = number.to_be_bytes().to_vec();
                 payload.resize(self.case.payload_bytes, 0);
                 let transaction =
                     Transaction { payload: payload.into(), ..simulation.create_transaction(0, LIFETIME_MS) };
-                let entry = self.entries[number % self.entries.len()];
+                let entry_count = self.entries.len().min(self.case.max_entry_count);
+                let select_entry = |copy: usize| self.entries[(number + copy) % entry_count];
+                let entry = select_entry(0);
                 let is_accepted = simulation.submit(entry, &transaction) == Some(Ok(()));
+                for copy in 1..self.case.copy_count {
+                    simulation.submit(select_entry(copy), &transaction);
+                }
                 self.submissions.push(Submission {
                     id: transaction.compute_id(),
                     entry,
