@@ -231,6 +231,29 @@ fn repeated_submissions_do_not_displace_new_ones_on_overloaded_links() {
     });
 }
 
+/// Each of the three lanes needs one copy. Without the search for duplicates, they carry all 13.
+#[test]
+fn lanes_carry_one_copy_each_of_transactions_that_all_validators_get() -> TestResult {
+    const TRANSACTION_COUNT: u64 = 500;
+    const PAYLOAD_BYTES: usize = 5000;
+    let mut simulation = start_cluster(build_config(VALIDATOR_COUNT, &[]))?;
+    simulation.take_usage();
+    for _ in 0..TRANSACTION_COUNT {
+        let transaction = simulation.create_transaction(PAYLOAD_BYTES, LIFETIME_MS);
+        for entry in 0..VALIDATOR_COUNT {
+            assert_eq!(simulation.submit(entry, &transaction), Some(Ok(())));
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+    }
+    simulation.run_for(2 * SECOND)?;
+    let final_count: usize = simulation.get_chain().iter().map(|block| block.transaction_ids.len()).sum();
+    assert_eq!(final_count as u64, TRANSACTION_COUNT);
+    let copy_bytes = TRANSACTION_COUNT * (PAYLOAD_BYTES * VALIDATOR_COUNT) as u64;
+    let copy_count = simulation.take_usage().total.bytes / copy_bytes;
+    assert!(copy_count <= 6, "a validator sends each transaction {copy_count} times");
+    simulation.finish()
+}
+
 #[test]
 fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
     run_trials(1, |trial| {

@@ -159,10 +159,16 @@ impl Source {
             || !open_ids.insert(id)
     }
 
+    /// Whether the search for duplicates saves more than it costs. In a limited lane, clients repeat slow submissions at other
+    /// validators, and the copies would displace new transactions. A lane that receives twice what all lanes make final has
+    /// clients that submit to many validators at once, unless the load has just risen.
+    fn expects_duplicates(&mut self, context: &Context) -> bool {
+        let final_bytes = self.chain_bytes.sum_bytes(context) / LOAD_SLOT_COUNT as usize;
+        self.publisher.window.is_limited(context)
+            || (!self.is_offering && self.received_bytes.sum_bytes(context) > 2 * final_bytes)
+    }
+
     /// Takes entries from the queue until `ordered` has `max_bytes` or `max_count`, and drops those that no block may hold.
-    ///
-    /// A limited lane also drops duplicates. Clients repeat a slow submission at other validators, and the copies would
-    /// displace new transactions, and so slow down more submissions. In any other lane that costs more than it saves.
     fn take_entries(
         &mut self,
         max_bytes: usize,
@@ -171,7 +177,7 @@ impl Source {
         chain: &Chain,
         context: &Context,
     ) {
-        let drops_duplicates = self.publisher.window.is_limited(context);
+        let drops_duplicates = self.expects_duplicates(context);
         let slots = &context.config.slots;
         let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
         let last_ms =
