@@ -116,6 +116,7 @@ Bugs:
 ## Overload and admission
 
 - [overload](overload.md)
+- [hard-traffic](hard-traffic.md): the largest and smallest payloads, bursts, one entry validator, and copies at all
 - [rate-model](rate-model.md): block size, admission and forwarding from measurements
 - [admission-overrun](admission-overrun.md): when every view exceeds its slot
 - [slow-links](slow-links.md)

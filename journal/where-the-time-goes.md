@@ -5,7 +5,7 @@
 
 **Method.** Each validator already kept the times of its last 64 blocks, but the harness read only a few validators, and CPU time only as a total.
 [`record.py`](../crates/bench/phases/record.py) reads all of them, and samples `schedstat` of their threads, `/proc/stat`, the pressure files and the network counters every 10 ms.
-It took up to 0.12 cores of a host. The run before, without it, had the same full p50 of 384. [`report.py`](../crates/bench/phases/report.py) prints the tables, of which these are extracts.
+It took up to 0.12 cores of a host. An earlier run without it had the same full p50 of 384. [`report.py`](../crates/bench/phases/report.py) prints the tables, of which these are extracts.
 A log line for each block was rejected, because it would have needed a switch, and a build that has it.
 
 - Counters are interpolated between samples, so the split of an interval under 10 ms leaks into its neighbours.
@@ -102,3 +102,69 @@ First by region, which the floor explains. Within a region, **by steal time.** T
 - **At the peak they wait for cores, and for each other.** The mean host is a third idle, but all its validators work at the same moments, and each step waits for a slow host.
   The merge grows the most, although its threads wait under 1 ms for a core.
 - A transaction at the peak spends about 700 ms before its block that the wait for a slot does not explain.
+
+## Second table: e3db3197
+
+That commit has early sums, a cheaper block, and relays that take turns. One run each, of 80 and 50 rounds, on the same machines.
+**It shows no gain at the ordinary load, and is no comparison:** the hypervisor took 14% instead of 8%, and up to 59% of a host.
+
+| | 1,000 a second | Times the limit | 25,000 a second | Times the limit |
+|---|---|---|---|---|
+| Round at level full, p50 / p99 | 398 / 576 | 1.29 / 1.9 | 512 / 999 | 1.6 / **3.2** |
+| Transaction, p50 / p99 | 678 / 1,062 | 1.24 / 1.20 | 1,466 / refused | **2.6** |
+| Refused | None | | **2.9%** | |
+
+| Stage | Floor | Half | 90% | Last | Peak: half | 90% | Last |
+|---|---|---|---|---|---|---|---|
+| Proposal received | 100 | 40 | 112 | 145 | 44 | 123 | 240 |
+| Body complete and valid | 100 | 65 | 137 | 187 | 72 | 135 | 382 |
+| Body synced, prepare vote sent | 100 | 71 | 148 | 240 | 119 | 199 | 486 |
+| Prepare quorum | 200 | 208 | 249 | 325 | 259 | 300 | 488 |
+| Commit quorum: preliminary | 300 | 304 | 362 | 436 | 388 | 486 | **11,766** |
+| Full certificate | 300 | 347 | 395 | 456 | 479 | 556 | **11,766** |
+| Synced, store vote sent | 300 | 350 | 402 | 487 | 485 | 528 | 999 |
+| Saved | | 391 | 449 | 658 | 639 | 718 | 4,746 |
+
+At the peak, the last two rows lack about 80 lagging validators, and the first four about 90.
+
+| Up to the 90% | 1,000 a second | 25,000 a second |
+|---|---|---|
+| A protocol thread, in ms: computing, waiting for a core, blocked | 7, 18, 330 | 28, 112, 363 |
+| Of the last, on the disk | 9 | 31 |
+| A host's cores, in %: user mode, kernel, hypervisor, disk, idle | 9, 8, 14, 0.8, 68 | 28, 19, 15, 3.8, 33 |
+| The critical path: the three delays | 290 | 276 |
+| The proposer's start, and the header | 17 | 39 |
+| The rest of the body | 17 | 18 |
+| The two syncs | 4 and 3 | **44** and 4 |
+| The two aggregations | 11 and 13 | 27 and 25 |
+| Checking and merging shares | **32** | **88** |
+| The two certificates, within the region | 9 | 14 |
+| Sum | 395 | 534 |
+
+The last were again the hosts with the most steal time: 59, 48 and 38% at the ordinary load. At the peak, two with 66 and 51% were 6 to 8 s behind at the median.
+A run shortly before, whose worst host lost 40%, had a round of 498 / 712, a transaction of 1,381 / 2,369, no refusal, and its last validator full at 754.
+
+## What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| **The delays between regions** | 290 of 395 ms at the ordinary load | Only a protocol with one vote fewer, which tolerates fewer faults |
+| **The merge waits for all its mergers.** A quorum of votes can leave out a slow host, but an attempt's partial sums cannot | At the peak, the median merger of a region has the preliminary certificate 9 ms after the first validator, and the last of the 24 after 65. The merge takes 46 ms if the last has it within 41, and otherwise 78 to 88 | Each part at two mergers on different hosts, for twice the mirrored shares. Or fewer mergers, chosen by their latest answer times |
+| **41 validators write the same block to one disk at once** | The prepare vote leaves 48 ms after the block is valid, of which 27 are blocked, with I/O pressure at 21%. The commit vote's sync takes 4 | Writing batches to the log before their cut. It needs a new record, since a block is stored whole |
+| **A limited lane** proposes only what a quorum holds | A transaction takes 950 ms longer than a round at the peak, and 280 at the ordinary load. In the simulator, [one lane on slow links](hard-traffic.md) adds 500. The lanes' state on the machines was not recorded | A window that tells a busy host from a queue in a link |
+| **Hosts that lose half of their cores** | 41 validators need 2.8 cores at the peak, the harness 0.4, and the tunnels and the rest about 0.7. The two such hosts were 5 and 9% idle | Fewer validators on a host, or less than 34 ms of CPU time for a block, whose [floor is 9](cpu-at-the-peak.md) |
+
+None of these was built.
+
+## The loss of a region
+
+Five regions at 25,000 a second, with one frozen after 10 s, shortly before e3db3197. 19% of the transactions completed. These are means of the 19 remaining hosts, in ms of 8,000 a second.
+
+| Seconds | Protocol threads | HTTP threads | The harness's clients | Steal time | Idle |
+|---|---|---|---|---|---|
+| 0 to 10 | 2,330 | 520 | 590 | 1,550 | 1,800 |
+| 12 to 22 | 1,000 | 1,240 | 1,290 | 1,430 | 1,840 |
+
+**The guess was that the protocol's work grows. It falls, and the clients' work grows,** by a fifth of a host. They repeat submissions, and 1,000 subscribers reconnected 16,762 times.
+The pace is the quorum's, however. Six of those hosts had lost 35 to 52% to the hypervisor before the loss, 100 to 175 validators already cast no prepare vote, and rounds took 1.1 to 2.3 s.
+Afterwards 694 voted where 667 were needed. When one more host lagged, the round waited 4 s for its votes. Two hosts needed 20 s and more to catch up, with their protocol threads on under a third of the cores.
