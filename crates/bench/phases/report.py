@@ -4,6 +4,7 @@
     report.py FILE...
 
 `record.py` wrote the files, on all hosts of one run. Times are in ms from the slot, by the clock of host 0.
+A validator that was halted lacks its last traces. That can make a step of the critical path negative.
 """
 
 import bisect
@@ -303,15 +304,15 @@ def group_traces(traces, field):
 def print_host_usage(run):
     samples, stages = defaultdict(list), [stage for stage in ORDERED_STAGES if stage in run.stages]
     for slot, traces in run.rounds.items():
-        end_ms = compute_percentile(list_times(traces, "full"), 0.9)
+        full_ms = compute_percentile(list_times(traces, "full"), 0.9)
         for host, local_traces in group_traces(traces, "host").items():
-            times = [
-                ("slot", 0),
-                *((stage, median(times)) for stage in stages if (times := list_times(local_traces, stage))),
-            ]
-            for (start, start_ms), (end, next_ms) in itertools.pairwise(times):
-                samples[f"{start} to {end}"].append(run.sum_counters(host, slot, start_ms, max(start_ms, next_ms)))
-            samples["slot to 90% full"].append(run.sum_counters(host, slot, 0, end_ms))
+            medians_ms = {stage: median(times) for stage in stages if (times := list_times(local_traces, stage))}
+            medians_ms["slot"] = 0
+            for start, end in itertools.pairwise(["slot", *stages]):
+                if start in medians_ms and end in medians_ms:
+                    start_ms, end_ms = medians_ms[start], max(medians_ms[start], medians_ms[end])
+                    samples[f"{start} to {end}"].append(run.sum_counters(host, slot, start_ms, end_ms))
+            samples["slot to 90% full"].append(run.sum_counters(host, slot, 0, full_ms))
     rows = [
         [name, fmean(sample["span_ms"] for sample in group), *summarize_usage(group)] for name, group in samples.items()
     ]
