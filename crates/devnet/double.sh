@@ -7,7 +7,7 @@ set -euo pipefail
 
 if [ $# -eq 0 ]; then
   cd "$(dirname "$0")/../.."
-  cargo build --release --bin tiercert
+  cargo build --release -p tiercert
   set -- "${CARGO_TARGET_DIR:-target}/release/tiercert"
 fi
 tiercert=$(realpath "$1")

@@ -7,7 +7,9 @@ set -euo pipefail
 
 if [ $# -eq 0 ]; then
   cd "$(dirname "$0")/../.."
-  cargo build --release --bin tiercert --bin tiercert-ledger
+  # One build of both would unify their features, and so rebuild the tiercert of `cargo run -p tiercert`.
+  cargo build --release -p tiercert
+  cargo build --release -p tiercert-ledger
   set -- "${CARGO_TARGET_DIR:-target}/release"
 fi
 PATH=$(realpath "$1"):$PATH
