@@ -39,6 +39,9 @@ use crate::coding::{MAX_COPIED_BYTES, StripeLayout, StripeSet};
 pub const MAX_ANSWER_BYTES: usize = 3 << 20;
 /// The most blocks in one answer.
 pub const MAX_ANSWER_BLOCKS: u32 = 64;
+/// The stripes of a body up to this size are no bulk messages. It covers the longest cut, with the inline transactions that
+/// a block has beside a limited lane.
+const MAX_URGENT_BODY_BYTES: usize = 32 << 10;
 /// The size of any message apart from the block body or the stripe in it.
 pub(crate) const MAX_OVERHEAD_BYTES: usize = 256 << 10;
 
@@ -540,17 +543,15 @@ impl<C: Clone + BorshSerialize, F: BorshSerialize, B: BorshSerialize> Message<C,
     /// Whether the message carries transactions, and may be overtaken by votes and certificates.
     pub fn is_bulk(&self) -> bool {
         // The round waits for a cut or a small body, which must not queue behind the batches of later blocks.
-        if let Self::Stripes { proposal, stripes, .. } = self
-            && proposal.layout.is_copied()
-        {
-            return proposal.layout.body_bytes as usize > MAX_COPIED_BYTES
-                && !stripes.first().is_some_and(|(_, bytes)| Cut::has_marker(bytes));
+        if let Self::Stripes { proposal, stripes, .. } = self {
+            let (body_bytes, is_copied) = (proposal.layout.body_bytes as usize, proposal.layout.is_copied());
+            return body_bytes > if is_copied { MAX_COPIED_BYTES } else { MAX_URGENT_BODY_BYTES }
+                && !(is_copied && stripes.first().is_some_and(|(_, bytes)| Cut::has_marker(bytes)));
         }
         matches!(
             self,
             Self::Final { .. }
                 | Self::Block(_)
-                | Self::Stripes { .. }
                 | Self::Lane(
                     LaneMessage::Transactions { .. } | LaneMessage::Offer { .. } | LaneMessage::Stripes(_)
                 )

@@ -42,6 +42,25 @@ fn transactions_that_no_block_may_hold_do_not_fill_the_pools() -> TestResult {
     check_inclusion(Tactics { fills_pools: true, ..Tactics::default() })
 }
 
+/// An open batch of such tiny transactions takes six times its size in memory, and voters must still hold it.
+#[test]
+fn transactions_that_no_block_may_hold_do_not_fill_the_lanes_of_the_smallest_blocks() {
+    run_trials(32, |trial| {
+        let validator_count = trial.rng.random_range(4..=13);
+        let byzantine = trial.select(0..validator_count, (validator_count - 1) / 3);
+        let mut config = Config { seed: trial.rng.random(), ..build_config(validator_count, &byzantine) };
+        (config.parameters.max_block_bytes, config.block_interval_ms) =
+            (2048, 250 << trial.rng.random_range(0..2));
+        let mut simulation = start_cluster(config)?;
+        simulation.set_tactics(Tactics { fills_pools: true, ..Tactics::default() });
+        simulation.run_for(4 * SECOND)?;
+        let entries = list_others(&simulation, &byzantine);
+        let has_missed = (0..4).any(|_| simulation.require_inclusion(&entries).is_err());
+        trial.record_figure("runs that miss the bound on inclusion", has_missed.into(), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn unvalidated_block_does_not_name_the_next_proposer() -> TestResult {
     check_inclusion(Tactics { proposals: ProposalTactic::ClaimedViews, ..Tactics::default() })

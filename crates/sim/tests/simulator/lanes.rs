@@ -210,6 +210,19 @@ fn overloaded_links_carry_two_fifths_of_their_rate_as_payload() {
     });
 }
 
+/// With blocks every 5 s a cut names about 40 batches, and is too long to be copied whole.
+#[test]
+fn long_cut_overtakes_the_batches_on_overloaded_links() {
+    run_trials(4, |trial| {
+        let mut run = Run::start(trial, Config { block_interval_ms: 5000, ..Config::new(4) }, Some(20))?;
+        let senders = [Sender { lifetime_ms: 60_000, ..Sender::new(0..1, 1_250_000, 4000..=4000) }];
+        run.apply_load(&senders, 30)?;
+        let rounds = measure_past_rounds(&mut run.simulation, &[0, 1, 2, 3], Level::Full, run.start_us)?;
+        run.trial.record_figure("slowest round in ms", rounds.max_latency_ms, 400);
+        Ok(())
+    });
+}
+
 #[test]
 fn repeated_submissions_do_not_displace_new_ones_on_overloaded_links() {
     run_trials(1, |trial| {

@@ -7,7 +7,8 @@ use std::{
 };
 
 use tiercert_types::{
-    Block, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex,
+    Block, ENTRY_HEADER_BYTES, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex,
+    ValidatorIndex,
 };
 
 use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
@@ -255,6 +256,15 @@ fn get_holding_bytes(context: &Context) -> usize {
     HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * context.config.parameters.max_block_bytes
 }
 
+/// The memory for open batches. The sources count those in blocks, and the entries of the smallest transactions take several
+/// times their size.
+fn get_open_holding_bytes(context: &Context) -> usize {
+    let config = &context.config;
+    let entry_count =
+        config.get_max_transaction_count().min(config.parameters.max_block_bytes / ENTRY_HEADER_BYTES);
+    get_holding_bytes(context) + HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * ENTRY_OVERHEAD_BYTES * entry_count
+}
+
 impl Store {
     pub fn get_lane(&self, source: ValidatorIndex) -> Option<&Lane> {
         self.lanes.get(&source)
@@ -328,7 +338,7 @@ impl Store {
     /// Whether the batch of `header`, which is not held, would be kept. Each source has a reserve beside the shared memory.
     pub fn has_room_for(&self, header: &BatchHeader, context: &Context) -> bool {
         let (max_bytes, source_count) =
-            (get_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
+            (get_open_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
         let Some(lane) = self.lanes.get(&header.id.source) else { return true };
         let open = lane.batches.range(lane.first_open.max(header.first_open)..).map(|(_, batch)| batch);
         let own_bytes: usize = open.clone().map(Batch::get_memory_bytes).sum();
