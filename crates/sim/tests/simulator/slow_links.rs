@@ -1,6 +1,7 @@
 //! Loads on slow links with short queues, at packet level.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
@@ -88,6 +89,12 @@ fn first_full_blocks_do_not_stall_links_of_5_mbit_s() {
 #[test]
 #[should_panic(expected = "a validator was not ready")]
 fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
+    const BOUNDS: &[(&str, u64)] = &[
+        ("refusals by validators that are not ready", 1000),
+        ("slowest round in ms", 8000),
+        ("missed slots per 1,000", 200),
+        ("slowest transaction in ms", 18_000),
+    ];
     let (sender, has_missed) = (Sender::new(0..13, 250_000, SMALL_BYTES), AtomicBool::new(false));
     let search = || {
         run_trials(512, |trial| {
@@ -100,9 +107,11 @@ fn first_full_blocks_leave_the_farthest_region_ready_on_links_of_5_mbit_s() {
         });
     };
     // A miss of any other limit must not stand in for this one.
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(search));
-    assert!(!has_missed.load(Ordering::Relaxed), "a validator was not ready");
-    result.expect("another limit was missed");
+    let result = catch_unwind(AssertUnwindSafe(|| bound_known_misses(BOUNDS, search)));
+    let Err(payload) = result else { return };
+    let is_within_bounds = payload.downcast_ref::<String>().is_some_and(|text| text.contains("misses in"));
+    assert!(!(is_within_bounds && has_missed.load(Ordering::Relaxed)), "a validator was not ready");
+    resume_unwind(payload);
 }
 
 /// With that, the `byzantine` validators seem to have links and disks without any capacity.
