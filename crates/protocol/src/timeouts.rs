@@ -4,7 +4,7 @@
 //! which the network does not explain. Both also follow the time of this validator's own syncs, and the lateness of its
 //! timers.
 
-use crate::config::Config;
+use crate::{config::Config, overlay::roles::LARGE_SET_SIZE};
 
 /// For how long a peer counts as failed, at least, unless it shows that it works.
 pub const FAILURE_US: u64 = 60_000_000;
@@ -25,6 +25,7 @@ const MAX_SYNC_RATIO: u64 = 16;
 /// With longer syncs, readiness has no time to spare for a delayed saved certificate.
 const MAX_SHARED_SYNC_US: u64 = 200_000;
 /// The syncs that the validators of a shared disk request together take at most this multiple of the median one.
+/// Only a large set uses it: see `journal/ordinary-load.md`.
 const SHARED_SYNC_LEAD_COUNT: u64 = 4;
 /// After this many longer syncs in a row, the log uses group commit.
 const SLOW_SYNC_COUNT: usize = 3;
@@ -101,6 +102,7 @@ pub struct Timeouts {
     pub inclusion_us: u64,
     /// Between two periodic surveys: 3,300 ms, and 5 ms for each validator.
     pub survey_period_us: u64,
+    shared_sync_lead_count: u64,
     certificate_samples: Samples,
     sync_samples: Samples,
     lateness_samples: Samples,
@@ -140,6 +142,10 @@ impl Timeouts {
             freshness_us: block_interval_us + (8 * delay_us).max(2_300_000),
             staleness_us: block_interval_us.max(500_000) + (8 * delay_us + 1_300_000).max(2_500_000),
             inclusion_us: (2 * block_interval_us + 4 * delay_us).max(1_600_000),
+            shared_sync_lead_count: match config.validator_count {
+                LARGE_SET_SIZE.. => SHARED_SYNC_LEAD_COUNT,
+                _ => MAX_SYNC_COUNT,
+            },
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
             lateness_samples: Samples::default(),
@@ -247,7 +253,7 @@ impl Timeouts {
 
     /// It waits only from this long before a slot on. An earlier sync has left the disk's queue when the vote needs it.
     pub fn get_shared_sync_lead_us(&self) -> u64 {
-        self.scale_median_sync_us(SHARED_SYNC_LEAD_COUNT)
+        self.scale_median_sync_us(self.shared_sync_lead_count)
     }
 
     /// It follows the median, because a wait for a core also lengthens single samples.

@@ -598,7 +598,7 @@ impl Validator {
             let Some(permit) = self.drain.filter_permit(permit) else { continue };
             match permit {
                 Permit::Proposal(permit) => {
-                    let nonce_root = self.freshness.seal_root(context);
+                    let nonce_root = self.freshness.seal_root(context, outbox);
                     let executions = self.executions.select_executions(&permit.parent);
                     let block = seal_block(
                         &permit,

@@ -22,7 +22,7 @@ use self::{
 use crate::{
     chain::Chain,
     message::{Hop, Message, NoncePath},
-    overlay::{context::Context, outbox::Outbox, routes::Route},
+    overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE, routes::Route},
     recovery::list_witnesses,
     time::Timers,
     timeouts::MAX_UNHEDGED_INTERVAL_US,
@@ -97,12 +97,23 @@ impl Freshness {
         }
     }
 
-    /// Returns the `nonce_root` of this validator's next block. [`Freshness::poll`] sends the paths, after that block.
-    pub fn seal_root(&mut self, context: &Context) -> Hash {
+    /// Returns the `nonce_root` of this validator's next block. In a large set, [`Freshness::poll`] sends its many paths
+    /// after that block. In a small one they precede it, with which validators behind a router are ready more often.
+    pub fn seal_root(&mut self, context: &Context, outbox: &mut Outbox) -> Hash {
         let tree = self.roots.build_tree(context);
         self.receipts.insert(context.config.index, tree.get_root(), context.now.monotonic_us, context);
         self.roots = NonceSet::default();
-        self.sealed_tree.insert(tree).get_root()
+        let root = self.sealed_tree.insert(tree).get_root();
+        if context.config.validator_count < LARGE_SET_SIZE {
+            self.send_sealed_paths(outbox);
+        }
+        root
+    }
+
+    fn send_sealed_paths(&mut self, outbox: &mut Outbox) {
+        if let Some(tree) = self.sealed_tree.take() {
+            tree.send_paths(&NoncePath::default(), outbox);
+        }
     }
 
     /// Must see every block that is delivered at the preliminary level.
@@ -137,9 +148,7 @@ impl Freshness {
     }
 
     pub fn poll(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
-        if let Some(tree) = self.sealed_tree.take() {
-            tree.send_paths(&NoncePath::default(), outbox);
-        }
+        self.send_sealed_paths(outbox);
         self.receipts.update_child(chain, context);
         let (timeouts, now_us) = (&context.timeouts, context.now.monotonic_us);
         let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + 1);

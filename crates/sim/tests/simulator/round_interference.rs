@@ -46,12 +46,12 @@ fn saved_certificate_shares_the_sync_of_the_next_prepare_vote() -> TestResult {
 /// With syncs of 8 to 16 ms, the last saved certificate arrives well before the next slot.
 #[test]
 fn saved_certificate_does_not_wait_for_a_distant_vote() -> TestResult {
-    let mut simulation = start_cluster(Config::new(60))?;
+    let mut simulation = start_cluster(Config::new(102))?;
     // No region then has f+1 store votes of its own.
-    [0, 20, 40].into_iter().for_each(|process| simulation.crash(process));
+    [0, 34, 68].into_iter().for_each(|process| simulation.crash(process));
     simulation.processes.iter_mut().for_each(|process| process.max_sync_us = 16 * MILLISECOND);
     simulation.run_for(8 * SECOND)?;
-    let observers = list_others(&simulation, &[0, 20, 40]);
+    let observers = list_others(&simulation, &[0, 34, 68]);
     let full_ms = measure_rounds(&mut simulation, &observers, 5 * SECOND)?.max_latency_ms;
     let saved_ms =
         measure_rounds_at_level(&mut simulation, &observers, Level::Saved, 5 * SECOND)?.max_latency_ms;
@@ -76,7 +76,8 @@ fn round_does_not_wait_for_the_last_votes_of_a_shard() -> TestResult {
 
 #[test]
 fn proposal_precedes_its_nonce_paths_and_reaches_a_host_in_one_order() -> TestResult {
-    let mut simulation = start_cluster(Config { regions: vec![0; 64], ..Config::new(64) }.with_hosts(2, 8))?;
+    let mut simulation =
+        start_cluster(Config { regions: vec![0; 128], ..Config::new(128) }.with_hosts(4, 8))?;
     simulation.run_for(100 * MILLISECOND)?;
     let messages = Rc::new(RefCell::new(Vec::new()));
     let recorded = messages.clone();
@@ -90,6 +91,6 @@ fn proposal_precedes_its_nonce_paths_and_reaches_a_host_in_one_order() -> TestRe
     assert!(messages[0].0 && messages.iter().any(|(is_stripe, _)| !is_stripe), "{messages:?}");
     let cell_orders =
         Vec::from_iter(messages.iter().map(|(_, peers)| peers).filter(|peers| peers.len() >= 30));
-    assert!(cell_orders.len() >= 6 && cell_orders.iter().all(|peers| peers.is_sorted()), "{cell_orders:?}");
+    assert!(cell_orders.len() >= 12 && cell_orders.iter().all(|peers| peers.is_sorted()), "{cell_orders:?}");
     Ok(())
 }
