@@ -4,7 +4,7 @@
 //! which the network does not explain. Both also follow the time of this validator's own syncs, and the lateness of its
 //! timers.
 
-use crate::{config::Config, overlay::roles::LARGE_SET_SIZE};
+use crate::{config::Config, topology::LARGE_SET_SIZE};
 
 /// For how long a peer counts as failed, at least, unless it shows that it works.
 pub const FAILURE_US: u64 = 60_000_000;

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use tiercert_consensus::compute_proposer_order;
 use tiercert_types::{EpochInfo, Hash, ValidatorIndex, development::CombineMode};
 
+/// From this many validators on, no process merges more than a quarter of a certificate's shares.
+pub const LARGE_SET_SIZE: usize = 100;
 /// A host with at least this many validators of a region has cells of its own, however many hosts the region has.
 const CROWDED_HOST_SIZE: usize = 8;
 

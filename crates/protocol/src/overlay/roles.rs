@@ -13,6 +13,7 @@ use tiercert_types::{Bitmap, ValidatorIndex, View};
 
 use super::relays::{REPAIRER_COUNT, Relays, mix_bits};
 
+pub use crate::topology::LARGE_SET_SIZE;
 use crate::topology::{Subset, Topology};
 
 /// Connections to this many candidates beyond the holders are opened ahead, and those are probed. With a third of
@@ -23,8 +24,6 @@ pub const MERGER_COUNT: usize = 24;
 /// With more mergers, one that fails never leaves all shares at another.
 const SMALL_MERGER_COUNT: usize = 3;
 const STANDBY_AGGREGATOR_COUNT: usize = STANDBY_COUNT - 1;
-/// From this many validators on, no process merges more than a quarter of a certificate's shares.
-pub const LARGE_SET_SIZE: usize = 100;
 
 pub struct RegionRoles {
     /// The working aggregators, then the standby ones. The last one coordinates the merge.
