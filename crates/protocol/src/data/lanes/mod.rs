@@ -10,7 +10,6 @@
 //! fetched as if its body had arrived whole.
 
 mod acknowledger;
-mod backlog;
 mod bases;
 mod closing;
 mod cuts;
@@ -38,7 +37,6 @@ use tiercert_types::{Block, Transaction, ValidatorIndex, View};
 pub use self::selection::Selection;
 use self::{
     acknowledger::{Acknowledger, list_combiners, uses_combiners},
-    backlog::OpenBytes,
     cuts::Cuts,
     inbox::Inbox,
     intake::Intake,
@@ -168,9 +166,7 @@ impl Lanes {
     }
 
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
-        let open_bytes = OpenBytes::measure(&self.store, context);
         self.store.settle_batches(block, chain, context);
-        self.source.publisher.backlog.record_final(open_bytes, &self.store, context);
         self.intake.record_final(block, &self.store, context);
         self.source.record_final(
             block.body.len() - block.get_system_data().len(),

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use tiercert_types::{ValidatorIndex, View};
 
-use super::{
-    acknowledger::uses_combiners, backlog::Backlog, payload::encode_payload, store::Store, window::Window,
-};
+use super::{acknowledger::uses_combiners, payload::encode_payload, store::Store, window::Window};
 use crate::{
     chain::Chain,
     coding::StripeLayout,
@@ -36,7 +34,6 @@ pub fn get_max_batch_bytes(context: &Context) -> usize {
 
 pub struct Publisher {
     pub window: Window,
-    pub backlog: Backlog,
     signer: Signer,
     last_sequence: Option<Sequence>,
     /// The last batch that was in flight while the lane was limited.
@@ -49,8 +46,8 @@ pub struct Publisher {
 
 impl Publisher {
     pub fn new(signer: Signer) -> Self {
-        let (window, backlog, last_sequence, limited_tip, reported, announced_at_us) = Default::default();
-        Self { window, backlog, signer, last_sequence, limited_tip, reported, announced_at_us }
+        let (window, last_sequence, limited_tip, reported, announced_at_us) = Default::default();
+        Self { window, signer, last_sequence, limited_tip, reported, announced_at_us }
     }
 
     pub fn compute_full_batch_bytes(&self, context: &Context) -> usize {
@@ -65,7 +62,7 @@ impl Publisher {
         context: &Context,
         timers: &mut Timers,
     ) -> bool {
-        if store.is_own_lane_full(context) || self.backlog.is_full(store, context) {
+        if store.is_own_lane_full(context) {
             self.window.limit_lane(context);
             return false;
         }
