@@ -78,6 +78,7 @@ Bugs:
 - [leavers](leavers.md)
 - [comparison-on-machines](comparison-on-machines.md): five cases in turns with 0.4.0, and what steal time does to them
 - [peak-load-on-machines](peak-load-on-machines.md): the cut that starved lanes, the loss of a region, ceremonies, and an hour of pruning
+- [limits-on-one-machine](limits-on-one-machine.md): 250,000 transactions a second, and slow links and disks, on real processes against 0.4.0
 - [overloaded-hosts](overloaded-hosts.md): why refusals became timeouts at the peak load, and what was tried against slow rounds
 - [first-doubling-on-machines](first-doubling-on-machines.md): 500 to 1,000 validators, and both data paths at the peak load
 - [handover-review](handover-review.md)

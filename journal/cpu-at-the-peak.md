@@ -1,8 +1,8 @@
 # A validator's CPU time at 25,000 transactions a second and above
 
 **Problem.** 1,000 validators on 24 machines refused 60% of that load, and CPU time was the guess. The cause was [the cut](peak-load-on-machines.md), and with that fixed
-none is refused. This entry has the cost of the bytes. **Three goals are missed:** 30 ms for a block at the peak, the CPU time of 0.3.0 at the ordinary load,
-and a full p99 of 500 ms at 250,000 a second.
+none is refused. This entry has the cost of the bytes. **The goals of 30 ms for a block at the peak and of a full p99 of 500 ms there are missed.**
+[limits-on-one-machine.md](limits-on-one-machine.md) has the later runs at 250,000 a second.
 
 ## Profile and roofline
 
@@ -39,6 +39,23 @@ Most builds had several changes, so a gain is that of the functions concerned. A
 | No interval between batches of the largest size. It capped a lane at 190,000 a second | With the previous two and fewer searches of the pool: 121,000 to 194,000 a second at one validator |
 | The pool is a queue, and a segment's payloads share buffers | - . Both had a fifth of an entry validator's protocol thread each, counting all of `malloc` |
 
+## The work between the proposal and the vote
+
+42 validators do it at once on 8 cores, so each millisecond costs a round five. The clusters had 18 and 27 validators, and ran side by side on a busy machine, once each.
+The functions' times are from the example `block_costs`, for 12,500 transactions, in three alternating runs.
+
+| Change | Gain |
+|---|---|
+| A body shares the buffers of the batches of which it takes 90% | Full p50 from 447 to 428 ms, and from 535 to 500. 4 and 6% less CPU time, and 12 and 19 MB less memory |
+| Merkle nodes reuse one padding, and ids are grouped by their number of blocks without a sort | A root in 0.56 to 0.60 ms instead of 0.79 to 0.88. A whole block in 1.8 to 1.9 instead of 2.4 |
+| The index appends its entries, and hashes only their positions | None with a warm cache, and not measured with a cold one. By calculation, 7.9 MB instead of 11 for a second of 250,000 |
+| The last two together | Full p50 from 428 to 411 ms, and 1% less CPU time |
+| Huge pages for the heap, through `GLIBC_TUNABLES` | 2% less CPU time and no shorter round, so not adopted |
+
+On the 24 machines, a build with these and the [relays that take turns](overloaded-hosts.md#the-collapse-remains) refused nothing, with a full p50 of 498 ms and a p99 of 712, in one run at 40% steal time.
+It used 33.4 ms for a block. Three runs of the build before had 576 to 630, 833 to 1,303 and 35.7 to 37.3, at 47 to 55%, and an earlier one at 40% had 487, 835 and 37.8. **So only the gain in CPU time is established.**
+Of its mean round of 500 ms, the network takes 272, the merge of shares 95, the two aggregations 49, and the prepare vote's write 40. Building and validating the block takes 5.
+
 ## The ordinary load collapsed with lanes
 
 `zaredo.toml` with 1,000 validators on an idle machine of 32 cores without AVX-512, width 5, 30 rounds. Each build alternated with 0.3.0, whose row has all six runs.
@@ -74,7 +91,7 @@ the protocol threads' time did not grow. A vote waits for that write. The likely
 ## Not built
 
 - Hashing batches on a thread of lower priority. They are the largest work that can delay a vote.
-- A body that shares the buffers of its batches. A byte is still copied about eight times.
+- Fewer copies. A byte is still copied about seven times.
 - Writing batches to the log before their cut. On real machines the prepare vote leaves about 20 ms after the block is built.
 - A smaller index. It grows by 0.7 MB a second for 77 s, and page faults were the third item of the real hosts' profile.
 - Early sums and early merges.
