@@ -51,7 +51,7 @@ At 245 ms the blocks are 96% full, so the backlog of the start hardly drains. Th
 | Writing 15 MB, and the commit vote's sync | 18 | 4 |
 | Three aggregations, whose threads also hash batches and settle blocks | 52 | 8 |
 
-A validator spends 2.6 µs on a transaction, against 0.6 for hashes, encryption and the index. The profile is flat. Hashing has 13%, sockets with TLS 9%, tmpfs 7%, validation 4% and the selection 4%.
+A validator spends 2.6 µs on a transaction, against 0.6 for hashes, encryption and the index. The profile, from a busy machine with AVX-512, is flat. Hashing has 14%, sockets with TLS 9%, tmpfs 7%, validation 4% and the selection 4%.
 
 **Not built.** Blocks of 32 MiB would remove the narrow range of intervals, but that limit is part of both clients and of the message format. The selection makes about eight operations on hash tables
 for each transaction, of which matching by order could save half.

@@ -37,7 +37,7 @@ In the collapse, the hosts' total CPU time is flat. The harness and the HTTP thr
 | Those and the harness's load threads | Discarded. 619, 585 and 593 ms against 813, 774 and 879. Timeouts: 49, 48 and 38% against 66, 19 and 14% |
 
 The last three had 120 validators in five regions on five or six saturated cores, at 3,000 to 5,000 transactions a second, beside their control on other cores of a busy machine.
-**That reproduces the timeouts, but not the stalls:** no validator answered 503, and no round took over 2.2 s. Hardly any is refused there, since the requests probably wait in the
+**That reproduces the timeouts, but not the stalls:** no validator answered 503 in the three runs that counted them, and no round took over 2.2 s. Hardly any is refused there, since the requests probably wait in the
 load generators and in sockets, before admission sees them. Giving the protocol priority shortens rounds and lengthens that wait.
 
 What has not been tried: clients on machines of their own, a validator that refuses by the lateness of its HTTP thread, and a memory of 503 answers like that of 429.
