@@ -466,7 +466,14 @@ impl Step<'_> {
         let is_confirmed = process.voter.get_recovery().is_log_confirmed();
         let logged_view = Process::start(process.log.clone()).tree.get_highest_view();
         let is_passed = block.get_view() >= self.rules.get_confirmation_view(answered_view.0 as u8);
-        is_confirmed == (is_passed && self.rules.permits_floor(block))
+        // A block with a skip proof becomes final only through a descendant. If a later prepared block conflicts with it,
+        // the floor waits for the proof of that descendant.
+        let next_view = self.replica.log.proof_view.max(block.get_view()) + 1;
+        let permits_floor = self.history.iter_proposals(next_view).max().is_some_and(|child| {
+            child.iter_ancestry().any(|ancestor| ancestor == block)
+                && self.rules.permits_floor(child.get_parent())
+        });
+        is_confirmed == (is_passed && permits_floor)
             && (!is_confirmed || logged_view >= View(block.get_view().into()))
     }
 

@@ -18,7 +18,7 @@ use crate::{
 };
 
 const OLD_COUNT: usize = 10;
-const NODE_COUNT: usize = 14;
+const PROCESS_COUNT: usize = 14;
 const CHEATERS: [ProcessId; 2] = [3, 7];
 /// The third faulty validator.
 const DISK_VICTIM: ProcessId = 5;
@@ -37,7 +37,7 @@ impl Run {
         let Some(status) = self.cluster.ceremony.get_status().change else { return Vec::new() };
         let forger = self.cluster.get_forger(CHEATERS[cheater_index]);
         let has_fault = |kind| status.faults.iter().any(|fault| fault.kind == kind);
-        let index = OLD_COUNT + self.rng.random_range(8..NODE_COUNT - 2);
+        let index = OLD_COUNT + self.rng.random_range(8..PROCESS_COUNT - 2);
         let defects = [
             Defect::WrongPlaintext { index, offset: 1 },
             Defect::OversizedPlaintext { index },
@@ -68,7 +68,7 @@ impl Run {
             self.cluster.append_block(block.header.clone(), block.get_system_data());
         }
         let filter = self.cluster.ceremony.get_filter().clone();
-        for process in 0..NODE_COUNT {
+        for process in 0..PROCESS_COUNT {
             let (node, is_joiner) = (&mut self.cluster.nodes[process], process >= OLD_COUNT);
             if !is_joiner && self.simulation.get_height(process, Level::Preliminary) < filter.get_height() {
                 continue;
@@ -114,7 +114,7 @@ impl Run {
             if round < fault_count {
                 self.apply_random_fault();
             } else {
-                (0..NODE_COUNT).for_each(|process| self.simulation.start(process));
+                (0..PROCESS_COUNT).for_each(|process| self.simulation.start(process));
             }
             self.simulation.run_for(500 * MILLISECOND)?;
             self.exchange_chunks();
@@ -129,18 +129,19 @@ impl Run {
 fn run_cheating_ceremony(seed: u64) -> TestResult {
     assert_eq!(CHEATERS.len() + 1, get_fault_bound(OLD_COUNT));
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let config = Config { seed, joiner_count: NODE_COUNT - OLD_COUNT, ..build_config(NODE_COUNT, &CHEATERS) };
+    let config =
+        Config { seed, joiner_count: PROCESS_COUNT - OLD_COUNT, ..build_config(PROCESS_COUNT, &CHEATERS) };
     let mut simulation = start_cluster(config)?;
     let tactics = [ProposalTactic::Equivocation, ProposalTactic::Colluding, ProposalTactic::Withheld];
     let proposals = *tactics.choose(&mut rng).unwrap();
     simulation.set_tactics(Tactics { assembles_certificates: true, proposals, ..Tactics::default() });
-    let cluster = Cluster::new(OLD_COUNT, 1, NODE_COUNT);
+    let cluster = Cluster::new(OLD_COUNT, 1, PROCESS_COUNT);
     let (members, mut run) =
-        (Vec::from_iter(2..NODE_COUNT), Run { simulation, cluster, rng, dealings: Default::default() });
+        (Vec::from_iter(2..PROCESS_COUNT), Run { simulation, cluster, rng, dealings: Default::default() });
 
     // The latest approvers are the first dealers, so at least one of the f+1 dealings is a cheater's.
     let change = run.cluster.create_change(members.clone());
-    let correct = Vec::from_iter((0..NODE_COUNT).filter(|process| !CHEATERS.contains(process)));
+    let correct = Vec::from_iter((0..PROCESS_COUNT).filter(|process| !CHEATERS.contains(process)));
     let first_approvers = &correct[..get_threshold(OLD_COUNT) - CHEATERS.len()];
     for approvers in [first_approvers, &CHEATERS] {
         let submissions =
@@ -174,7 +175,7 @@ fn run_cheating_ceremony(seed: u64) -> TestResult {
     FOUND_KINDS.with_borrow_mut(|found| found.extend(kinds));
 
     let Run { mut simulation, .. } = run;
-    (0..NODE_COUNT).for_each(|process| simulation.start(process));
+    (0..PROCESS_COUNT).for_each(|process| simulation.start(process));
     wait_until_ready(&mut simulation, &correct[..OLD_COUNT - CHEATERS.len()], 60 * SECOND)?;
     simulation.start_change(&members, Parameters::default());
     wait_for_epoch(&mut simulation, 1, 60 * SECOND)?;
