@@ -231,3 +231,13 @@ fn lost_log_stays_lost_across_the_entry_without_any_evidence() -> TestResult {
     assert_eq!((simulation.get_process_epoch(1), vote_log), (1, VoteLogState::Lost));
     simulation.finish()
 }
+
+#[test]
+fn validator_with_slow_syncs_enters_the_next_epoch_only_with_a_synced_last_block() -> TestResult {
+    let mut simulation = start_change_of_five(&[]);
+    simulation.processes[0].serial_sync_us = Some(3 * SECOND);
+    simulation.wait_until("the entry", 30 * SECOND, |simulation| simulation.get_process_epoch(0) == 1)?;
+    let last_height = simulation.get_chain().iter().filter(|block| block.header.epoch == 0).count();
+    assert!(simulation.get_stored_height(0) >= Height(last_height as u64));
+    simulation.finish()
+}

@@ -104,6 +104,34 @@ fn early_proposal_of_an_inactive_validator_does_not_skip_the_view_of_its_substit
     simulation.finish()
 }
 
+/// The Byzantine validator signs a proposal for every view.
+#[test]
+fn proposal_out_of_turn_is_not_relayed() -> TestResult {
+    const MARKER_SLOT: u64 = 1_000_000;
+    let mut simulation = start_cluster(build_config(7, &[6]))?;
+    let turn = simulation.get_chain().iter().find(|block| block.header.proposer == 6).unwrap().header.view;
+    let relayed_views = record_messages(&mut simulation, |sender, message| match message {
+        Message::Stripes { proposal, .. } if sender != 6 && proposal.header.slot == MARKER_SLOT => {
+            Some(proposal.header.view)
+        }
+        _ => None,
+    });
+    for _ in 0..7 {
+        let (latest, view) =
+            (simulation.get_chain().last().unwrap().clone(), get_diagnostics(&simulation, 0).roles.view + 1);
+        let header = Header { view, proposer: 6, slot: MARKER_SLOT, ..latest.header.clone() };
+        let block = Block::seal(header, latest.metadata.clone(), []);
+        let proposal = Proposal::for_whole_block(&block, Vec::new());
+        send_proposal(&mut simulation, 6, proposal, &[block.body.to_bytes()]);
+        simulation.wait_until("the next view", 5 * SECOND, |simulation| {
+            get_diagnostics(simulation, 0).roles.view >= view
+        })?;
+    }
+    let views = relayed_views.take();
+    assert!(!views.is_empty() && views.iter().all(|view| view % 7 == turn % 7), "{views:?}, turn {turn}");
+    simulation.finish()
+}
+
 /// Their votes arrive in two batches, before any other.
 #[test]
 fn votes_with_opposite_keys_get_no_correct_combiner_blamed() -> TestResult {
