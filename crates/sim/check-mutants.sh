@@ -31,7 +31,7 @@ find_failed_test() {
 
 rm -rf "$copy/crates"
 mkdir -p "$copy"
-cp -r Cargo.toml Cargo.lock crates "$copy"
+cp -r Cargo.toml Cargo.lock crates docs scenarios "$copy"
 status=0
 while IFS=$'\t' read -r name property promise; do
   [[ $# -gt 0 && " $* " != *" $name "* ]] && continue
