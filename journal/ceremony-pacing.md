@@ -68,3 +68,22 @@ The `ceremony` thread has five nice levels, but the harness runs its nodes under
 | Nice 5 | 36, 37 ms |
 | Nice 19 | 29, 28 ms |
 | `SCHED_IDLE` | 1.2, 1.5 ms |
+
+The branch `ceremony-idle` computes under `SCHED_IDLE` where the process may end that policy, and ends it when the thread starves. It passes the process tests of changes. It is not on main:
+it was never measured with validators, and it helps only where many share a machine.
+
+## The doubling after those fixes
+
+One run of e3db3197 at width 1 on 24 machines, whose worst had 32% steal time. The dealings arrived at 0.96 MB/s, which is the limit, and the epoch began after 89 s. It was 107 s before, on other machines.
+At that rate, width 6 needs 350 s for its dealings.
+
+| Step | Rounds | Preliminary p50, ms | Full p50, ms | Rounds over 500 ms |
+|---|---|---|---|---|
+| Before | 60 | 345 | 366 | 1 |
+| Approvals, content and the first manifests | 20 | 359 | 381 | 1 |
+| Dealings | 115 | 404 | 443 | 18 |
+| Attestations and masks | 41 | 393 | 425 | 2 |
+| 1,000 validators | 124 | 361 | 388 | 3 |
+
+**The full p99 of 609 ms misses the goal of 500.** The rounds without a ceremony already had 4 of 184 above it, where a p99 allows 3 of 360. The small blocks of the attestations cost 59 ms, which is
+CPU time beside the rounds. The dealings cost 77 ms, and most of the tail. A lower rate cannot remove that: 2 minutes need 0.6 MB/s. What remains untried is to send the fragments in the lanes, ahead of the proposal.

@@ -79,3 +79,15 @@ slowest correct validator has the full certificate. The median and the worst are
 | Old or empty disk, 10 validators | 10 ms a block, which is 50 times the block rate | 0.45 ms | 1.63 ms |
 | One clock 5 hours ahead | 1.5 s a round | 0.69 s | 0.76 s |
 | The proposer paused 10 s after a slow period, 4 validators | Under 2 s a round | 0.84 s | 1.13 s |
+
+## A repetition for 0.5.0
+
+These ran again at 1c40c5d9, without a violation:
+
+- All searches of whole chains above, and every search in the table of the [handover](handover-review.md#searches), the first four with `--deadlock`.
+- Of `model window --conflict two-decisions`, the wider window, four restarts, and the last two rows.
+- `model schedule --validators 7 --views 100`, `model conformance` and `model conformance --handover`.
+
+**`model conformance --views 4` found a difference,** in the comparison's own expectation. A resumed validator's root advances to a skipped block of view 3, while it holds a conflicting
+prepared block of view 4. That root is final only through a descendant in a later view, and the voter records its floor once it has that proof. The comparison expected the floor at once.
+Waiting is the safe side, so the comparison now expects exactly that, and passes with 315,514 states.
