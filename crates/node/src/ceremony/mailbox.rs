@@ -9,7 +9,6 @@ use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_types::{Block, Epoch, EpochInfo, Header, Health, NotReadyReason, VoteLogState};
 use tokio::sync::oneshot;
 
-use super::priority::IdlePriority;
 use crate::control::Response;
 
 /// The thread reads older blocks from the log.
@@ -58,12 +57,11 @@ pub struct Mailbox {
     pub changed: Condvar,
     /// Wakes the event loop.
     pub waker: Waker,
-    pub priority: IdlePriority,
 }
 
 impl Mailbox {
     pub fn new(waker: Waker) -> Self {
-        Self { state: Mutex::default(), changed: Condvar::new(), waker, priority: IdlePriority::default() }
+        Self { state: Mutex::default(), changed: Condvar::new(), waker }
     }
 
     pub fn modify_state<T>(&self, modify: impl FnOnce(&mut State) -> T) -> T {

@@ -4,10 +4,9 @@ mod blocks;
 mod epochs;
 mod files;
 mod mailbox;
-mod priority;
 mod runner;
 
-use std::{sync::Arc, task::Waker, time::Instant};
+use std::{sync::Arc, task::Waker};
 
 use anyhow::Result;
 use tiercert_crypto::{ShareSecret, VoteSecret};
@@ -44,7 +43,6 @@ impl CeremonyThread {
         spawn_thread("ceremony", move || {
             // SAFETY: `nice` has no precondition. On Linux it affects only the calling thread.
             unsafe { libc::nice(NICE_INCREMENT) };
-            mailbox.priority.register_thread();
             run_ceremonies(&resources, &mailbox)
         })?;
         Ok(thread)
@@ -53,7 +51,6 @@ impl CeremonyThread {
     /// Takes each block that becomes final, in order.
     pub fn publish_block(&self, block: &Block, condition: NodeCondition) {
         self.mailbox.push_block(block, condition);
-        self.mailbox.priority.end_starvation(Instant::now());
     }
 
     /// `reply` follows once the approval is stored.
@@ -100,7 +97,6 @@ impl CeremonyThread {
     /// If the share is not derived yet, this waits for the thread, unless that lacks a block or its disk fails.
     pub fn wait_for_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
         self.files.read_share(info).or_else(|| {
-            self.mailbox.priority.suspend_policy(Instant::now());
             let mut state = self.mailbox.state.lock();
             // The cause may have been repaired since, so only the thread's next attempt counts.
             state.is_failing = false;

@@ -250,11 +250,7 @@ impl<'a> Runner<'a> {
     }
 
     fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> Result<()> {
-        let has_work = !system_data.is_empty() || self.ceremony.get_draft().is_some();
-        let mut apply_block = || self.ceremony.apply_block(header, system_data);
-        let result =
-            if has_work { self.mailbox.priority.run_computation(apply_block) } else { apply_block() };
-        result.context("cannot read a dealing")?;
+        self.ceremony.apply_block(header, system_data).context("cannot read a dealing")?;
         // A joiner has no validator before the first block, which an earlier update could reach.
         self.needs_update |= !system_data.is_empty() || header.get_height() == self.first_height;
         let (checkpoint, is_ready) =
@@ -350,11 +346,7 @@ impl<'a> Runner<'a> {
                 has_connections,
                 protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
             };
-            own_chunks.extend(
-                self.mailbox
-                    .priority
-                    .run_computation(|| participant.collect_chunks(ceremony, &eligibility))?,
-            );
+            own_chunks.extend(participant.collect_chunks(ceremony, &eligibility)?);
         }
         let update = Box::new(CeremonyUpdate { filter: ceremony.get_filter().clone(), own_chunks });
         let _outdated = self.mailbox.state.lock().update.replace(update);
