@@ -69,7 +69,7 @@ The `ceremony` thread has five nice levels, but the harness runs its nodes under
 | Nice 19 | 29, 28 ms |
 | `SCHED_IDLE` | 1.2, 1.5 ms |
 
-The branch `ceremony-idle` computes under `SCHED_IDLE` where the process may end that policy, and ends it when the thread starves. It passes the process tests of changes. It is not on main:
+Commit 96456f0a computes under `SCHED_IDLE` where the process may end that policy, and ends it when the thread starves. It passes the process tests of changes. The next commit reverts it:
 it was never measured with validators, and it helps only where many share a machine.
 
 ## The doubling after those fixes
