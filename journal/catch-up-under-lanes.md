@@ -36,24 +36,59 @@ The emulator reported itself as a bottleneck in all runs, and the hypervisor too
 
 So the lanes alone keep the rounds within 1,500 ms. These changes remove nearly all refusals, and make that catch-up a quarter to a third slower.
 
+## The end of the pause
+
+**Problem.** At 1 MB/s, the only validator of a region returned, reached a lag of 4 to 5 heights, and stayed there unready, on links of 16, 20 and 24 Mbit/s.
+One that had never left stayed ready on 16 Mbit/s, and not on 14: the stripes take about 1.6 times the load with their parity and headers, in bursts.
+
+**Cause.** The pause ended with four blocks missing. For seconds the link then carried those, the blocks of the last paused batches, and the stripes: 2.9 times the load.
+The loss suspended UDP, and TCP had a window of a few segments. Stripes came late, so their blocks were fetched too, and that sustained the loss. No second pause began, since fewer than ten blocks were missing.
+
+Three earlier attempts had failed: a lifetime of 5 s for the rate limit of a slow receiver, no requests for heights whose batches still arrive, and both.
+The rows below are cumulative, with a gap of 20 heights. Prototypes produced the first five.
+
+| Step | Result |
+|---|---|
+| Never end the pause | Ready at times on 20 Mbit/s, but the validator then missed its slots as a proposer. Rejected |
+| End it only when no block is missing | That happened late or never. Unready on 16, 20 and 24 Mbit/s |
+| End it then, or 1.5 to 2 s after the fourth last block | Alone, unready on 17 and 20 Mbit/s |
+| One request at a time afterwards | Ready on 18 and 20 Mbit/s in 6 of 6 seeds, and on 16 in at most half |
+| On a path with stored blocks, repeat a bulk batch for 3 s, and suspend UDP after 10 lossy samples instead of 4 | 6 of 6 on 16 Mbit/s. With four requests, this failed on 16 and 18 |
+| No request for a height whose stripes arrive, and another pause if the lag lasts 7.5 s | 38 of 40 ready on 16 Mbit/s after 31 s. The test's seed 2 was ready a second too late |
+| No repair of batches for 3 s, while the chain advances | 39 of 40, and the test passes. Those repairs duplicated the stored blocks |
+
+Restoring batches while far behind, and a wait of 2 s for a cut, changed nothing. `returning_validator_stays_ready_on_a_link_of_twice_the_load` is the test.
+It is at the limit of the link, so about one seed in 20 to 40 needs a second attempt.
+
+## The rate of stored blocks
+
+Headers leave 92% of a link, and parity left 80%. On 12 Mbit/s that is 1.19 MB/s, of which the catch-up got 1.06. The lag is the mean from 50 to 70 s after a gap of 40 heights.
+
+| Change | Lag on 12 Mbit/s, median and worst | Pause of the quorum, s |
+|---|---|---|
+| None | 38, 50 | 62, 65 |
+| A saturated path sends parity only for lost fragments | 34, 35 | 60, 61 |
+| With it: loss cuts the rate to its delivered part, by 15 to 30% instead of always 30% | 27, 31 | 68, 69, together with a first repetition without a spare fragment |
+| With it: a pause drops the bulk messages that wait for TCP | 27, 35 | 74, 77 without the deferred parity |
+| With it: on a slow link, new heights precede those of an acknowledged request | No block came twice | 61, 62 |
+| All | 13, 16 at the end | 55, 57 |
+
+The pauses have three to six seeds, and vary by 10 s between them. No single change shortens them, since duplicates take what it frees. A slower growth of the rate, and doubled timeouts, added nothing.
+The first version of `returning_validator_gains_on_a_link_of_1_5_times_the_load` ran with the deferred parity alone, and missed its 30 heights with 33.
+
 ## What remains
 
-**A link must carry well over the load.** At 1 MB/s, with a gap of 40 heights and two seeds:
+**The pause of a quorum that suddenly needs a lagging region** is 55 s. The 49 MB that each validator lacks take 43 s on 10 Mbit/s with their headers. The rest is probably
+duplicates, since an answer cannot be cancelled, and the wait for the third of four validators. A shorter pause needs a faster link or a cap on the chain.
 
-| Link | After 60 s | Without the pause |
-|---|---|---|
-| 12 Mbit/s | At worst 41 heights behind | 49 |
-| 16 Mbit/s | 9, in four seeds | 11 |
-| 20 Mbit/s | 6, and not ready | 4 |
-| 24 Mbit/s | Ready in one seed | The same |
+**Between 1.3 and 2 times the load** a validator alternates between pauses and resumptions, about 6 heights behind on 14 Mbit/s. It would need stripes without parity.
 
-Stored blocks get about 70% of such a link. After the pause, only a fifth of the stripes arrived in the traced run, so the validator kept fetching every block, about 2 s behind.
-Three attempts left all four seeds at 20 Mbit/s unready: a lifetime of 5 s for the rate limit of a slow receiver, no requests for heights whose batches still arrive, and both.
+**A slow region of four validators** relays each stripe three times, and serves the history from the same uplinks. On 24 Mbit/s, one that returned was ready in 47% of the seconds 18 to 32 before
+these changes, and in 49 to 73% with their intermediate versions, in 10 to 16 seeds. On 32 Mbit/s it is ready after 8 s, against 6 s before.
 
-**The pause of a quorum that suddenly needs a lagging region is not shorter:** 64 to 73 s in different builds, against 67 s before. The links would allow about 30 s.
-In one trace, 49 MB were missing. Another 20 MB came twice, because a block takes seconds on that link and the first timeouts are shorter. And 14 MB of stripes still arrived a minute
-after the pause, from the senders' TCP queues. Avoiding duplicates of every acknowledged request gained 2 to 7 s, but lets a silent peer hold back the lowest height, and was not kept.
-Next: let a pause drop the bulk messages that are queued for its peer.
+**With UDP blocked** nothing has changed. Those tests need more than four TCP connections [carry](bug-region-never-catches-up-over-tcp.md).
+
+None of this has run on real processes with limited links.
 
 ## The memory of a validator that is far behind
 

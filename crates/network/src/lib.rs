@@ -114,6 +114,11 @@ impl Network {
         self.engine.borrow_mut().enqueue(to, bytes, priority);
     }
 
+    /// Drops the bulk messages that wait for the TCP connection to `peer`, if that is in another region.
+    pub fn drop_bulk_backlog(&self, peer: PeerId) {
+        self.engine.borrow_mut().drop_bulk_backlog(peer);
+    }
+
     /// Writes all queued messages that are due, as far as the sockets accept them.
     pub fn flush(&self) {
         self.engine.borrow_mut().flush();

@@ -32,12 +32,15 @@ pub enum Starvation {
     Since(Instant),
     /// Lasts until no stored block is queued.
     Detected,
+    /// The peer itself has no use for the backlog. It is dropped once, after the message that is being written.
+    Reported,
 }
 
 impl Starvation {
     /// Call it between messages, with the lanes that are not empty. Returns whether to drop the bulk messages.
     pub fn record_lanes(&mut self, has_bulk: bool, has_stored: bool, now: Instant) -> bool {
         *self = match *self {
+            Self::Reported => Self::Detected,
             Self::Detected if has_stored => Self::Detected,
             _ if !(has_bulk && has_stored) => Self::Absent,
             Self::Since(start) if now - start > MAX_STARVATION_DURATION => Self::Detected,
@@ -153,6 +156,14 @@ impl SendQueues {
         match bulk.get_due_message(now).filter(|_| *current_lane != Some(Priority::Stored as usize)) {
             Some(message) => Some((Priority::Bulk, message.due, message.payload.bytes.len())),
             None => Some((Priority::Stored, now, stored.get_due_message(now)?.payload.bytes.len())),
+        }
+    }
+
+    /// Has an effect only if a bulk message for `peer` is due.
+    pub fn report_starvation(&mut self, peer: PeerSlot, now: Instant) {
+        let PeerQueue { lanes: [_, bulk, _], starvation, .. } = &mut self.peers[peer];
+        if bulk.get_due_message(now).is_some() {
+            *starvation = Starvation::Reported;
         }
     }
 

@@ -369,6 +369,7 @@ impl Driver<'_> {
                 Output::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
                     self.service.history.request_blocks(recipient, epoch, from_height, block_count);
                 }
+                Output::DropBulkBacklog(peer) => self.service.network.drop_bulk_backlog(peer),
                 Output::Peers(peers) => self.service.set_protocol_peers(peers),
                 Output::EpochEntered(start) => {
                     let index =

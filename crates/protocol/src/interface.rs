@@ -149,6 +149,8 @@ pub enum Output<Peer = ValidatorIndex> {
         from_height: Height,
         block_count: u32,
     },
+    /// The peer has no use for the bulk messages that are still queued for it.
+    DropBulkBacklog(Peer),
     /// The peers to which connections should be kept open.
     Peers(Vec<Peer>),
     /// Emitted at consecutive heights after the stored tip.
@@ -204,6 +206,7 @@ impl<Peer> Output<Peer> {
             Self::SendFinalBlocks { recipient, epoch, from_height, block_count } => {
                 Output::SendFinalBlocks { recipient: convert(recipient), epoch, from_height, block_count }
             }
+            Self::DropBulkBacklog(peer) => Output::DropBulkBacklog(convert(peer)),
             Self::Peers(peers) => Output::Peers(peers.into_iter().map(convert).collect()),
             Self::Loopback(bytes) => Output::Loopback(bytes),
             Self::Append(record) => Output::Append(record),

@@ -709,7 +709,7 @@ impl Validator {
             is_querying,
             has_proposal: self.proposals.get_arrival(self.chain.get_view()) != Arrival::Nothing,
             is_assembling: self.proposals.is_assembling(&self.chain),
-            is_arriving: self.proposals.poll_arrival(&self.chain, &mut self.outbox.timers),
+            arriving_height: self.proposals.poll_arrival(&self.chain, &mut self.outbox.timers),
             is_link_slow: self.proposals.is_link_slow,
             proposal_time_us: self.agreement.get_proposal_time_us(&self.chain, &self.context),
             missing: self.agreement.get_missing(),

@@ -65,6 +65,7 @@ pub struct OutgoingBatch {
 
 pub struct Transmission {
     layout: Layout,
+    defers_parity: bool,
     unsent: VecDeque<usize>,
     /// The index and the shards of the group that was encoded last.
     encoded_group: Option<(usize, Vec<Bytes>)>,
@@ -100,14 +101,24 @@ impl OutgoingBatch {
         has_space
     }
 
-    /// Returns up to `max_count` unsent fragments of the next train, which then count as in flight.
-    pub fn take_train(&mut self, max_count: usize, codecs: &mut Codecs, now: Instant) -> Vec<Fragment> {
+    /// Returns up to `max_count` unsent fragments of the next train, which then count as in flight. The first call decides
+    /// whether the batch `defers_parity` until fragments are lost.
+    pub fn take_train(
+        &mut self,
+        max_count: usize,
+        defers_parity: bool,
+        codecs: &mut Codecs,
+        now: Instant,
+    ) -> Vec<Fragment> {
         let body = &self.bytes[ID_BYTES..];
         let transmission = self.transmission.get_or_insert_with(|| {
             let layout = Layout::choose(body.len());
+            let is_sent =
+                |index: &usize| !defers_parity || index % layout.get_group_length() < layout.data_count;
             Transmission {
                 layout,
-                unsent: (0..layout.get_fragment_count()).collect(),
+                defers_parity,
+                unsent: (0..layout.get_fragment_count()).filter(is_sent).collect(),
                 encoded_group: None,
                 acknowledged: vec![0; layout.group_count],
                 in_flight_count: 0,
@@ -166,14 +177,20 @@ impl Transmission {
         self.acknowledged.iter().all(|&bits| self.is_group_delivered(bits))
     }
 
-    /// Queues every lost fragment of the incomplete groups, which is again `parity_count` more than they need.
+    /// Queues the unacknowledged fragments of the incomplete groups. That is again `parity_count` more than each needs.
+    /// With `defers_parity` it is none more the first time, and one later.
     pub fn repeat_lost_fragments(&mut self) {
-        let group_length = self.layout.get_group_length();
-        let is_needed = |index: &usize| {
-            let bits = self.acknowledged[index / group_length];
-            !self.is_group_delivered(bits) && bits & (1 << (index % group_length)) == 0
-        };
-        self.unsent = (0..self.layout.get_fragment_count()).filter(is_needed).collect();
+        let (group_length, data_count) = (self.layout.get_group_length(), self.layout.data_count);
+        let max_count =
+            if self.defers_parity { data_count + usize::from(self.is_repeated) } else { group_length };
+        let groups =
+            self.acknowledged.iter().enumerate().filter(|&(_, &bits)| !self.is_group_delivered(bits));
+        let indices = groups.flat_map(|(group_index, &bits)| {
+            let positions = (0..group_length).filter(move |position| bits & (1 << position) == 0);
+            let needed = positions.take(max_count - bits.count_ones() as usize);
+            needed.map(move |position| group_index * group_length + position)
+        });
+        self.unsent = indices.collect();
         self.is_repeated = true;
     }
 }

@@ -19,6 +19,8 @@ const MIN_MARGIN: Duration = Duration::from_millis(50);
 const CONFIRMING_LOSS_COUNT: u32 = 4;
 /// This many lossy samples in sequence, about 2 s, suspend UDP. A shorter loss is left to the pacer.
 const SUSPENDING_SAMPLE_COUNT: usize = 4;
+/// Likewise on a path with stored blocks. The last ones of a catch-up share the link with the resumed stripes for seconds.
+const STORED_SUSPENDING_SAMPLE_COUNT: usize = 10;
 /// A suspension that follows another within the upper bound lasts twice as long.
 const MIN_SUSPENSION: Duration = Duration::from_secs(5);
 const MAX_SUSPENSION: Duration = Duration::from_secs(80);
@@ -168,13 +170,15 @@ impl Selector {
         self.lossy_sample_count > 0
     }
 
-    pub fn record_outcome(&mut self, outcome: Outcome, now: Instant) {
+    pub fn record_outcome(&mut self, outcome: Outcome, has_stored_blocks: bool, now: Instant) {
         if self.sample.get_packet_count() >= MIN_SAMPLE_PACKETS && now >= self.sampled_since + SAMPLE_TIME {
             self.lossy_sample_count = if self.sample.is_lossy() { self.lossy_sample_count + 1 } else { 0 };
             (self.sample, self.sampled_since) = (OutcomeCounts::default(), now);
         }
         self.sample.add_outcome(outcome);
-        if self.lossy_sample_count >= SUSPENDING_SAMPLE_COUNT && !self.is_suspended {
+        let max_count =
+            if has_stored_blocks { STORED_SUSPENDING_SAMPLE_COUNT } else { SUSPENDING_SAMPLE_COUNT };
+        if self.lossy_sample_count >= max_count && !self.is_suspended {
             let recent = self.suspension.filter(|&(end, _)| now < end + MAX_SUSPENSION);
             let duration = recent.map_or(MIN_SUSPENSION, |(_, duration)| (2 * duration).min(MAX_SUSPENSION));
             self.suspension = Some((now + duration, duration));

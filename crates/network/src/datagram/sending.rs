@@ -22,6 +22,9 @@ const MAX_EXPECTED_REPORT_COUNT: usize = 8;
 const MIN_STORED_BODY_BYTES: usize = 4 << 10;
 /// A stored block goes over TCP if the peer acknowledges later packets, but none of its fragments of this duration.
 const MAX_REFUSAL_TIME: Duration = Duration::from_secs(3);
+/// Beside stored blocks, a bulk batch is repeated for this long. They cause its loss, and TCP would recover from that only
+/// long after their end.
+const MAX_BULK_REPAIR_TIME: Duration = Duration::from_secs(3);
 /// A throttled path keeps the stored blocks that it sends within this time.
 const MAX_STORED_BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// TCP takes no further block at once beyond this size.
@@ -146,7 +149,14 @@ impl DatagramTransport {
         let priority = path.batches[&sequence].priority;
         let rate = path.get_pacing(priority, now).map(|(rate, _)| rate);
         let batch = path.batches.get_mut(&sequence).expect("a queued batch exists");
-        let train = batch.take_train(rate.map_or(TRAIN_LENGTH, get_train_length), &mut self.codecs, now);
+        // Parity saves a round trip after a loss, and takes 14% of a saturated path.
+        let defers_parity = priority == Priority::Stored && path.stored_pacer.is_saturated(now);
+        let train = batch.take_train(
+            rate.map_or(TRAIN_LENGTH, get_train_length),
+            defers_parity,
+            &mut self.codecs,
+            now,
+        );
         if !batch.has_unsent_fragments() {
             self.queue.remove_batch(batch);
         }
@@ -254,7 +264,7 @@ impl DatagramTransport {
                         path.flight.round_trip,
                         now,
                     ),
-                    _ => path.selector.record_outcome(packet.outcome, now),
+                    _ => path.selector.record_outcome(packet.outcome, path.stored_pacer.is_active(now), now),
                 }
             }
         }
@@ -281,7 +291,14 @@ impl DatagramTransport {
             return;
         }
         // TCP would send a whole stored block again, and slowly.
-        if (!transmission.is_repeated || batch.priority == Priority::Stored)
+        let is_repeatable = match batch.priority {
+            Priority::Control => false,
+            Priority::Bulk => {
+                path.stored_pacer.is_active(now) && now < transmission.started_at + MAX_BULK_REPAIR_TIME
+            }
+            Priority::Stored => true,
+        };
+        if (!transmission.is_repeated || is_repeatable)
             && self.pacer.admits_priority(batch.priority, self.queue.bulk_bytes, now)
         {
             transmission.repeat_lost_fragments();

@@ -19,7 +19,9 @@ const MIN_RATE: f64 = 32e3;
 /// congestion. A higher rate contradicts that limit, so its factor rises in proportion, up to the first.
 const INITIAL_INCREASE_FACTOR: f64 = 2.5;
 const INCREASE_FACTOR: f64 = 1.2;
+/// Loss lowers the rate to its delivered part, within these factors. A deeper cut on all paths at once leaves the link idle.
 const DECREASE_FACTOR: f64 = 0.7;
+const MAX_DECREASE_FACTOR: f64 = 0.85;
 /// A sample shows congestion above these fractions, the first beyond the random loss. The burst of a live block fills a
 /// queue only for a part of its time.
 const MAX_LOST_FRACTION: f64 = 0.04;
@@ -123,6 +125,11 @@ impl StoredPacer {
         self.rate
     }
 
+    /// Whether the present transfer has reached the capacity of the path.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        self.congestion.is_some() && self.is_active(now)
+    }
+
     pub fn is_active(&self, now: Instant) -> bool {
         self.sent_at.is_some_and(|time| now < time + RATE_LIFETIME)
     }
@@ -173,7 +180,9 @@ impl StoredPacer {
         if self.random_loss.record_sample(&self.sample) || is_delayed {
             let dropped_fraction = (self.sample.get_lost_fraction() - self.random_loss.fraction).max(0.0);
             self.congestion = Some((now, ((1.0 - dropped_fraction) * self.rate).max(MIN_RATE)));
-            self.rate = (DECREASE_FACTOR * self.rate).max(MIN_RATE);
+            let max_factor = if is_delayed { DECREASE_FACTOR } else { MAX_DECREASE_FACTOR };
+            self.rate =
+                ((1.0 - dropped_fraction).clamp(DECREASE_FACTOR, max_factor) * self.rate).max(MIN_RATE);
         } else {
             // A rate that was not used has not been tested.
             let used_rate = self.sent_bytes as f64 / (now - self.changed_at).as_secs_f64();

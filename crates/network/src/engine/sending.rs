@@ -63,6 +63,12 @@ impl Engine {
         }
     }
 
+    pub fn drop_bulk_backlog(&mut self, peer: PeerId) {
+        if let Some(&peer) = self.slots.get(&peer) {
+            self.queues.report_starvation(peer, Instant::now());
+        }
+    }
+
     pub(super) fn drop_queue(&mut self, peer: PeerSlot) {
         self.statistics.dropped_messages += self.queues.clear_peer(peer);
         if let Some(id) = self.find_primary(peer) {

@@ -194,6 +194,11 @@ impl VirtualNetwork {
         self.schedule_event(self.origin + time, Event::Input(from, Input::Send { to, message, priority }));
     }
 
+    /// As [`Network::drop_bulk_backlog`].
+    pub fn drop_bulk_backlog(&mut self, from: usize, to: usize) {
+        self.get_stream(from, to).report_starvation();
+    }
+
     /// Handles the next event, and returns `false` if there is none until `end`.
     pub fn run_step(&mut self, end: Duration) -> bool {
         let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 - self.origin <= end) else {

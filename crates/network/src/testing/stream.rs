@@ -97,6 +97,12 @@ impl Stream {
         self.lanes[priority as usize].push_back(frame);
     }
 
+    pub fn report_starvation(&mut self) {
+        if self.starvation.is_some() && !self.lanes[Priority::Bulk as usize].is_empty() {
+            self.starvation = Some(Starvation::Reported);
+        }
+    }
+
     pub fn is_queue_empty(&self) -> bool {
         self.next_offset == self.end_offset && self.lanes.iter().all(VecDeque::is_empty)
     }

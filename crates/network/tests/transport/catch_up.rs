@@ -149,3 +149,25 @@ async fn only_bulk_messages_to_another_region_are_dropped_for_a_starved_stored_b
         assert_eq!(cluster.get_payloads(to as usize).len() + dropped_count, BULK_COUNT + 1);
     }
 }
+
+#[tokio::test]
+async fn bulk_backlog_is_dropped_on_request_and_later_messages_arrive() {
+    const BULK_COUNT: usize = 250;
+    let mut cluster = Cluster::new(3);
+    start_nodes(&mut cluster, 8 * MIB);
+    cluster.connect_nodes(0, 1).await;
+    cluster.nodes[1].is_paused = true;
+    let network = &cluster.nodes[0].network;
+    (0..BULK_COUNT).for_each(|_| network.enqueue(get_id(1), vec![0; 64 << 10].into(), Priority::Bulk));
+    cluster.run_step().await;
+    cluster.nodes[0].network.drop_bulk_backlog(get_id(1));
+    cluster.nodes[1].is_paused = false;
+    cluster.run_until(|cluster| cluster.get_statistics(0).dropped_messages > 0).await;
+    for payload in ["first", "second"] {
+        cluster.nodes[0].network.enqueue(get_id(1), payload.into(), Priority::Bulk);
+    }
+    cluster.run_until(|cluster| cluster.get_payloads(1).contains(&"second".into())).await;
+    let dropped_count = cluster.get_statistics(0).dropped_messages as usize;
+    assert!(cluster.get_payloads(1).contains(&"first".into()));
+    assert_eq!(cluster.get_payloads(1).len() + dropped_count, BULK_COUNT + 2);
+}

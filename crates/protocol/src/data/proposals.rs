@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use tiercert_consensus::ProposalPermit;
-use tiercert_types::{Aggregate, Block, Certificate, Header, ValidatorIndex, View};
+use tiercert_types::{Aggregate, Block, Certificate, Header, Height, ValidatorIndex, View};
 
 use super::{assembly::Assembly, pulls::SpreadHistory, tree::plan_transits};
 use crate::{
@@ -245,11 +245,12 @@ impl Proposals {
         self.assemblies.values().any(|assembly| assembly.is_missed_by(chain) && !assembly.has_wrong_parity())
     }
 
-    /// Whether the stripes of such a block are not yet late for this validator's link.
-    pub fn poll_arrival(&self, chain: &Chain, timers: &mut Timers) -> bool {
+    /// Returns the height of the first such block whose stripes are not yet late for this validator's link.
+    pub fn poll_arrival(&self, chain: &Chain, timers: &mut Timers) -> Option<Height> {
         self.assemblies
             .values()
-            .any(|assembly| assembly.is_missed_by(chain) && !timers.poll(assembly.get_expected_end_us()))
+            .find(|assembly| assembly.is_missed_by(chain) && !timers.poll(assembly.get_expected_end_us()))
+            .map(|assembly| assembly.get_proposal().header.get_height())
     }
 
     /// The oldest view whose stripes are still taken. Over a slow link, the proofs of later views overtake them.

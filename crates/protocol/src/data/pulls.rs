@@ -173,6 +173,9 @@ impl Pulls {
         tree: &Tree,
         outbox: &mut Outbox,
     ) {
+        if tree.batch_id.is_some() && !outbox.timers.poll(outbox.batch_pulls_at_us) {
+            return;
+        }
         let (rank, cell_rank) =
             (tree.find_rank(tree.get_repairers()), tree.find_rank(tree.get_cell_repairers()));
         let is_awaited =

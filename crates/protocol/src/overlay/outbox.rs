@@ -61,6 +61,8 @@ pub struct Outbox {
     pub is_silent: bool,
     pub commit_gate: CommitGate,
     pub paused_peers: PausedPeers,
+    /// The monotonic time before which no stripe of a batch is requested.
+    pub batch_pulls_at_us: u64,
     /// Holds the deadline of the present pass over the parts.
     pub timers: Timers,
 }
@@ -76,6 +78,7 @@ impl Outbox {
             is_silent: false,
             commit_gate: CommitGate::default(),
             paused_peers: PausedPeers::default(),
+            batch_pulls_at_us: 0,
             timers: Timers::new(now),
         }
     }
@@ -170,6 +173,12 @@ impl Outbox {
                 Paths::Direct,
             );
         }
+    }
+
+    /// Withholds the stripes for `peer`, also those that wait in the transport.
+    pub fn pause_stripes(&mut self, peer: ValidatorIndex) {
+        self.paused_peers.insert(peer, self.timers.now.monotonic_us);
+        self.push_output(Output::DropBulkBacklog(peer), Paths::Direct);
     }
 
     pub fn set_persistent_peers(&mut self, peers: Vec<ValidatorIndex>) {

@@ -10,7 +10,7 @@ use tiercert_types::{Height, ValidatorIndex};
 use super::{
     host_tree::Position,
     neighbours::Neighbours,
-    transfers::{MAX_REQUEST_COUNT, StoredBlock, Transfers},
+    transfers::{StoredBlock, Transfers},
 };
 use crate::{
     chain::{Chain, get_memory_size},
@@ -22,6 +22,13 @@ use crate::{
 const BUFFER_BYTES: usize = 12 << 20;
 /// With this many bytes waiting for a sync, no further block is appended.
 const MAX_SYNCING_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy)]
+pub struct RequestLimits {
+    /// The most requests that are not overdue.
+    pub max_count: usize,
+    pub max_height: Height,
+}
 
 #[derive(Default)]
 pub struct HistoryFetcher {
@@ -97,11 +104,12 @@ impl HistoryFetcher {
         target_height: Height,
         allows_duplicates: bool,
         chain: &Chain,
+        context: &Context,
     ) -> Option<RangeInclusive<Height>> {
         let is_free = |&height: &Height| {
             self.lacks(height, chain)
                 && !self.transfers.is_requested(height)
-                && (allows_duplicates || !self.transfers.is_arriving(height))
+                && (allows_duplicates || !self.transfers.is_arriving(height, context))
         };
         let first = (chain.get_full_height() + 1).iter_through(target_height).find(is_free)?;
         let count = self.transfers.get_batch_length();
@@ -112,6 +120,7 @@ impl HistoryFetcher {
     pub fn poll(
         &mut self,
         source: Option<ValidatorIndex>,
+        limits: RequestLimits,
         neighbours: &mut Neighbours,
         chain: &Chain,
         context: &Context,
@@ -135,10 +144,10 @@ impl HistoryFetcher {
         self.transfers.assume_block_bytes(chain.get_tree().get_root().body.len());
         let position = Position { full_height, target_height, received_bytes: self.received_bytes };
         neighbours.poll_catch_up(position, self.transfers.get_overdue_peers(), chain, context, outbox);
-        while self.transfers.has_request_capacity(MAX_REQUEST_COUNT)
-            && let Some(heights) = [false, true]
-                .into_iter()
-                .find_map(|allows_duplicates| self.find_gap(target_height, allows_duplicates, chain))
+        while self.transfers.has_request_capacity(limits.max_count)
+            && let Some(heights) = [false, true].into_iter().find_map(|allows_duplicates| {
+                self.find_gap(target_height.min(limits.max_height), allows_duplicates, chain, context)
+            })
             && let signers = chain.get_holders(*heights.start())
             && let holders =
                 neighbours.find_holders(*heights.start(), self.transfers.get_overdue_peers(), chain, context)

@@ -11,7 +11,10 @@ mod transfers;
 use tiercert_types::{Hash, Height, Statement, ValidatorIndex};
 
 use self::{
-    history::HistoryFetcher, neighbours::Neighbours, pending::PendingFetcher, repair::Repair,
+    history::{HistoryFetcher, RequestLimits},
+    neighbours::Neighbours,
+    pending::PendingFetcher,
+    repair::Repair,
     stripe_pause::StripePause,
 };
 pub use self::{pending::ViewStatus, transfers::StoredBlock};
@@ -100,9 +103,18 @@ impl Fetcher {
     ) {
         self.neighbours.announce_to_children(chain, log, context, outbox);
         // A fetched copy would halve the rate that is left for the next block.
-        let awaits_stripes = status.is_arriving && !chain.get_windows().is_lagging();
-        if !awaits_stripes {
-            self.history.poll(self.pending.source, &mut self.neighbours, chain, context, outbox);
+        let is_resuming = self.stripe_pause.is_resuming();
+        let awaited_height = status
+            .arriving_height
+            .filter(|_| is_resuming || !(chain.get_windows().is_lagging() || self.stripe_pause.is_active()));
+        let awaits_stripes = awaited_height.is_some();
+        // The blocks below it whose stripes were paused must not wait.
+        if !awaits_stripes || is_resuming {
+            let limits = RequestLimits {
+                max_count: self.stripe_pause.get_max_request_count(),
+                max_height: awaited_height.map_or(Height::MAX, |height| height.saturating_sub(1)),
+            };
+            self.history.poll(self.pending.source, limits, &mut self.neighbours, chain, context, outbox);
         }
         self.stripe_pause.poll(&self.history, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {

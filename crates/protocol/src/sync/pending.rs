@@ -61,8 +61,8 @@ pub struct ViewStatus {
     pub has_proposal: bool,
     /// Whether the stripes of a proven block are being pulled.
     pub is_assembling: bool,
-    /// Whether they are still expected from their relays, at the rate of a slow link.
-    pub is_arriving: bool,
+    /// The first such block whose stripes are still expected from their relays, at the rate of a slow link.
+    pub arriving_height: Option<Height>,
     pub is_link_slow: bool,
     pub proposal_time_us: u64,
     /// What keeps a proposal from being judged.

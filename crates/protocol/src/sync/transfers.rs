@@ -25,6 +25,8 @@ use crate::{
 pub const MAX_REQUEST_COUNT: usize = 4;
 /// A peer of this host is slow if one answer takes this many times `pull_us`: 2.4 s, or about 1 MB/s.
 const SLOW_HOST_PULL_COUNT: u64 = 16;
+/// The link is slow if a block takes this many times `pull_us` from each of two peers.
+const SLOW_LINK_PULL_COUNT: u64 = 2;
 /// An answer cannot be cancelled, so a duplicate one occupies its link to the end. Requests therefore start with this many
 /// blocks, and grow only while their answers take less than `MAX_ANSWER_PULL_COUNT` times `pull_us`.
 const INITIAL_BATCH_LENGTH: usize = 4;
@@ -161,9 +163,14 @@ impl Transfers {
         self.requests.iter().any(|request| !request.is_overdue && request.heights.contains(&height))
     }
 
-    /// Whether `height` is in a request whose answer has begun, however slowly.
-    pub fn is_arriving(&self, height: Height) -> bool {
-        self.requests.iter().any(|request| request.received_count > 0 && request.heights.contains(&height))
+    /// Whether `height` is in a request whose answer has begun, however slowly. On a slow link the acknowledgement from
+    /// another region suffices, since those paths share the link unevenly.
+    pub fn is_arriving(&self, height: Height, context: &Context) -> bool {
+        let is_link_slow = self.durations.get_common_us() > SLOW_LINK_PULL_COUNT * context.timeouts.pull_us;
+        self.requests.iter().any(|request| {
+            (request.received_count > 0 || (is_link_slow && request.awaits_remote_block(context)))
+                && request.heights.contains(&height)
+        })
     }
 
     pub fn is_requested_from(&self, peer: ValidatorIndex, height: Height) -> bool {

@@ -139,9 +139,7 @@ impl Validator {
             Message::StoredHeights { first, last } => {
                 self.fetcher.neighbours.handle_announcement(sender, first..=last, context)
             }
-            Message::StripePause { is_paused: true } => {
-                outbox.paused_peers.insert(sender, context.now.monotonic_us)
-            }
+            Message::StripePause { is_paused: true } => outbox.pause_stripes(sender),
             Message::StripePause { is_paused: false } => outbox.paused_peers.remove(sender),
             Message::BlockRequest { block_hash, ancestor_count } => {
                 serve_blocks(sender, block_hash, ancestor_count, chain, outbox)

@@ -117,6 +117,12 @@ impl Simulation {
                     self.send(process, &[recipient], Envelope::encode(epoch, &bytes));
                 }
             }
+            &Output::DropBulkBacklog(peer) => {
+                let peer = self.map_peer_ids(&[peer])[0].as_usize();
+                if let Some(network) = &mut self.network.packet_network {
+                    network.drop_bulk_backlog(process, peer);
+                }
+            }
             Output::Peers(peers) => {
                 let peers = self.map_peer_ids(peers);
                 for peer in &peers {

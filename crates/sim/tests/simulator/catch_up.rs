@@ -404,6 +404,39 @@ fn validator_catches_up_on_a_link_of_five_times_the_payload_rate() {
     check_catch_up_on_links((6, 0.0, true), 150_000, 30);
 }
 
+/// A validator that never left needs such a link too, for the stripes with their parity and headers.
+#[test]
+fn returning_validator_stays_ready_on_a_link_of_twice_the_load() {
+    run_trials(4, |trial| {
+        let mut run = start_without_region(trial, 5, 16)?;
+        let senders = [Sender::new(0..4, 1_000_000, MEDIUM_BYTES)];
+        run.apply_load(&senders, 10)?;
+        run.simulation.start(4);
+        run.apply_load(&senders, 40)?;
+        let mut unready_count = 0;
+        for _ in 0..10 {
+            run.apply_load(&senders, 1)?;
+            unready_count += u64::from(run.simulation.get_state(4) != Some(State::Ready));
+        }
+        run.trial.record_figure("seconds of the last 10 without readiness", unready_count, 0);
+        run.finish_without_refusal(1500)
+    });
+}
+
+/// The gap is 40 heights. Stored blocks with all their parity would leave a sixth of the load to close it.
+#[test]
+fn returning_validator_gains_on_a_link_of_1_5_times_the_load() {
+    run_trials(4, |trial| {
+        let mut run = start_without_region(trial, 5, 12)?;
+        let senders = [Sender::new(0..4, 1_000_000, MEDIUM_BYTES)];
+        run.apply_load(&senders, 20)?;
+        run.simulation.start(4);
+        run.apply_load(&senders, 70)?;
+        run.trial.record_figure(FINAL_LAG, get_lag(&run.simulation, 4), 30);
+        Ok(())
+    });
+}
+
 /// One of four regions has links of half the load. After 20 s another region fails, so every quorum needs the slow one.
 fn start_with_needed_slow_region(trial: &mut Trial, max_block_bytes: usize) -> Result<Run<'_>, Violation> {
     let mut config = build_four_regions(16);
