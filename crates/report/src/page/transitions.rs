@@ -107,13 +107,15 @@ pub fn render_region_loss(run: &Summary) -> Markup {
     }
 }
 
+pub fn get_transaction_rate(run: &Summary) -> Option<f64> {
+    run.scenario["load"]["transactions_per_second"].as_f64()
+}
+
 fn describe_transactions(run: &Summary) -> String {
     let transactions = &run.transactions;
     let [scheduled, refused, timed_out] =
         [transactions.scheduled, transactions.refused, transactions.timed_out].map(format_count);
-    let Some(rate) =
-        run.scenario["load"]["transactions_per_second"].as_f64().filter(|_| transactions.scheduled > 0)
-    else {
+    let Some(rate) = get_transaction_rate(run).filter(|_| transactions.scheduled > 0) else {
         return String::new();
     };
     let [p50, p99, _] = format_percentiles(transactions.latency_ms);

@@ -7,11 +7,12 @@ use super::{
     components::{format_p99, render_tile},
     quorum::describe_region_loss,
     run_list::describe_runs,
-    transitions::describe_changes,
+    transitions::{describe_changes, get_transaction_rate},
 };
 use crate::{
     Criteria, Failure, Verdict,
     confidence::{MIN_ROUND_COUNT, compute_rate_bound},
+    contention::is_contended,
     format::{format_count, format_latency, format_number, format_range, get_mode_name},
     group::{Group, Point, convert_latency},
     results::Summary,
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const MAX_LISTED_PROBLEMS: usize = 20;
+const MAX_LISTED_MISSES: usize = 5;
 
 pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict) -> Markup {
     let group = &groups[0];
@@ -50,12 +52,40 @@ pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict)
             @if !points.is_empty() {
                 dt { "How sure" } dd id="confidence" { (describe_confidence(&points, verdict.criteria.target_p99_ms)) }
             }
+            @if let Some(rate) = get_transaction_rate(group.get_first_run()) {
+                dt { "Load" } dd { "The answer is for " (format_number(rate)) " transactions a second." }
+            }
+            (render_missed_limits(groups))
             dt { "Getting there" } dd { (render_procedure(groups, verdict.criteria)) }
             @if let Some(run) = group.iter_runs().find(|run| run.validators == size) {
                 dt { "Losing a region" } dd { a href="#quorum" { (describe_region_loss(run)) } }
             }
             dt { "Runs" } dd { (describe_runs(groups, failures)) " " a href="#runs" { "All are listed" } "." }
             dt { "Measured" } dd { "Setup 1: " (verdict.setup) ", with " (verdict.build) "." }
+        }
+    }
+}
+
+/// Names the runs that missed a limit of their scenario, which the answer does not depend on.
+fn render_missed_limits(groups: &[Group]) -> Markup {
+    let describe_run = |run: &Summary| {
+        let (scheduled, completed) = (run.transactions.scheduled, run.transactions.completed);
+        let load = get_transaction_rate(run).filter(|_| scheduled > 0).map(|rate| {
+            let [failed, scheduled] = [scheduled.saturating_sub(completed), scheduled].map(format_count);
+            format!(", and {failed} of {scheduled} transactions failed at {} a second", format_number(rate))
+        });
+        let slowest = format_latency(convert_latency(run.latency_ms.full.max));
+        let mark = if is_contended(run) { " ‡" } else { "" };
+        format!("{}{mark}: the slowest round was {slowest}{}.", run.name, load.unwrap_or_default())
+    };
+    let runs = groups.iter().flat_map(Group::iter_runs);
+    let runs = Vec::from_iter(runs.filter(|run| run.expectations.iter().any(|limit| !limit.is_met)));
+    html! {
+        @if !runs.is_empty() {
+            dt { "Missed limits" } dd {
+                @for run in runs.iter().take(MAX_LISTED_MISSES) { div { (describe_run(run)) } }
+                @if runs.len() > MAX_LISTED_MISSES { "Further runs: " (runs.len() - MAX_LISTED_MISSES) "." }
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The sections on a change of the validator set and on the loss of a region.
 
 use serde_json::json;
-use tiercert_report::results::{EpochSummary, FaultOutcome, Summary};
+use tiercert_report::results::{EpochSummary, Expectation, FaultOutcome, Summary};
 use tiercert_types::development::CombineMode::Batch;
 
 use crate::{Report, create_steady_run, rename_run, support::create_run};
@@ -95,4 +95,25 @@ fn loss_of_a_whole_region_is_divided_into_phases() {
     }
     run.scenario["faults"][0]["target"]["count"] = 3.into();
     Report::build(&[run]).assert_page_contains("No run lost a region");
+}
+
+#[test]
+fn first_screen_names_its_load_and_the_runs_that_missed_a_limit() {
+    let mut runs = [create_steady_run(Batch, 400.0), create_region_loss_run()];
+    runs[0].scenario["load"]["transactions_per_second"] = 1000.into();
+    runs[1].transactions.completed -= 30;
+    runs[1].expectations = vec![Expectation {
+        key: "max_round_ms".into(),
+        limit: 1000.0,
+        measured: Some(1110.0),
+        is_met: false,
+    }];
+    let report = Report::build(&runs);
+    report.assert_page_contains("The answer is for 1,000 transactions a second.");
+    report.assert_page_contains(
+        "Missed limits</dt><dd><div>region-loss: the slowest round was 1,110 ms, and 30 of 90 transactions failed at \
+         25,000 a second.</div></dd>",
+    );
+    runs[1].expectations[0].is_met = true;
+    assert!(!Report::build(&runs).read_file("report.html").contains("Missed limits"));
 }
