@@ -45,3 +45,11 @@ The intended property is back: the log begins below the block of the snapshot.
 
 **Power cuts.** The first tests stopped the log at each sync, and kept all unsynced writes. `power_cuts.rs` now lists every combination of synced and unsynced names and contents.
 It found no defect. Nor did 30 kills in `scenarios/faults/kill-while-pruning.toml`, on a saturated machine.
+
+## A retained empty block counted as pruned
+
+The test of the joiner failed in 1 of 20 runs on an overloaded machine: for 120 s, the joiner's status code for the results of its second block differed from the archive's.
+The test did not print the codes, so this cause comes from reading and was not reproduced. Under that load most blocks were empty and never executed. Such a block has the
+`app_height` of an earlier one, and if that is the earliest or a pruned one, the lookup answered 410 where the archive answers 404. It now compares the block's `app_height` with its parent's.
+
+The test of a follower's follower had also failed once. It passed all 40 runs beside these, and that failure stays untraced.

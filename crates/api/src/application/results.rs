@@ -168,12 +168,19 @@ impl Results {
             Ok(Arc::new(BlockResults { certified, certification, indices }))
         };
         let cell = self.get_cell(app_height);
-        let results = cell.get_or_try_init(|| self.jobs.run_job_within(MAX_READ_DELAY, job)).await?;
-        if results.certified.execution.height != height {
-            let message = format!("the block at height {height} is empty and is never executed");
-            return Err(ErrorCode::NotFound.with_message(message));
+        match cell.get_or_try_init(|| self.jobs.run_job_within(MAX_READ_DELAY, job)).await {
+            Ok(results) if results.certified.execution.height == height => return Ok(results.clone()),
+            Ok(_) => {}
+            // The executed block is pruned, so only the parent shows that it is not this one.
+            Err(error) if error.get_code() == ErrorCode::Pruned => {
+                if self.get_metadata(height - 1).await?.counters.app_height != app_height {
+                    return Err(error);
+                }
+            }
+            Err(error) => return Err(error),
         }
-        Ok(results.clone())
+        let message = format!("the block at height {height} is empty and is never executed");
+        Err(ErrorCode::NotFound.with_message(message))
     }
 
     fn get_cell(&self, app_height: u64) -> ResultsCell {

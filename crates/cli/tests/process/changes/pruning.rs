@@ -347,7 +347,7 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
             [4, ARCHIVE].map(|node| format!("{}/v1/blocks/{height}/results", chain.get_url(node)));
         // A block that is not executed has no results on any node.
         let expected_code = send_request(&archive_url, None).0;
-        wait_for("results that precede the snapshot", || {
+        wait_for(&format!("code {expected_code} from {own_url}, which precedes the snapshot"), || {
             (send_request(&own_url, None).0 == expected_code).then_some(())
         });
         assert!(expected_code == 200 || height == earliest_height + 1);
