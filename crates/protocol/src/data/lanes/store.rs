@@ -7,8 +7,7 @@ use std::{
 };
 
 use tiercert_types::{
-    Block, ENTRY_HEADER_BYTES, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex,
-    ValidatorIndex,
+    Block, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex,
 };
 
 use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
@@ -63,6 +62,14 @@ impl Batch {
     fn get_memory_bytes(&self) -> usize {
         self.signed.header.layout.body_bytes as usize
             + ENTRY_OVERHEAD_BYTES * self.payload.as_ref().map_or(0, Payload::get_length)
+    }
+
+    /// What it counts against the limit on open batches. That is in blocks, as the limit of its source is, and not in memory,
+    /// which for tiny transactions is several times more.
+    fn compute_held_bytes(&self, context: &Context) -> usize {
+        let (config, entry_count) = (&context.config, self.payload.as_ref().map_or(0, Payload::get_length));
+        (entry_count * config.parameters.max_block_bytes / config.get_max_transaction_count())
+            .max(self.signed.header.layout.body_bytes as usize)
     }
 
     /// What its open entries take of a block, by their size or by their number.
@@ -256,15 +263,6 @@ fn get_holding_bytes(context: &Context) -> usize {
     HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * context.config.parameters.max_block_bytes
 }
 
-/// The memory for open batches. The sources count those in blocks, and the entries of the smallest transactions take several
-/// times their size.
-fn get_open_holding_bytes(context: &Context) -> usize {
-    let config = &context.config;
-    let entry_count =
-        config.get_max_transaction_count().min(config.parameters.max_block_bytes / ENTRY_HEADER_BYTES);
-    get_holding_bytes(context) + HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * ENTRY_OVERHEAD_BYTES * entry_count
-}
-
 impl Store {
     pub fn get_lane(&self, source: ValidatorIndex) -> Option<&Lane> {
         self.lanes.get(&source)
@@ -338,12 +336,14 @@ impl Store {
     /// Whether the batch of `header`, which is not held, would be kept. Each source has a reserve beside the shared memory.
     pub fn has_room_for(&self, header: &BatchHeader, context: &Context) -> bool {
         let (max_bytes, source_count) =
-            (get_open_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
+            (get_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
         let Some(lane) = self.lanes.get(&header.id.source) else { return true };
         let open = lane.batches.range(lane.first_open.max(header.first_open)..).map(|(_, batch)| batch);
-        let own_bytes: usize = open.clone().map(Batch::get_memory_bytes).sum();
-        let other_bytes =
-            self.lanes.values().map(Lane::sum_open_bytes).sum::<usize>() - lane.sum_open_bytes();
+        let measure_batch = |batch: &Batch| batch.compute_held_bytes(context);
+        let own_bytes: usize = open.clone().map(measure_batch).sum();
+        let other_lanes = self.lanes.iter().filter(|(source, _)| **source != header.id.source);
+        let other_bytes: usize =
+            other_lanes.flat_map(|(_, lane)| lane.iter_open_batches()).map(measure_batch).sum();
         header.id.sequence > lane.dropped_tip
             && open.count() < HOLDING_FACTOR * MAX_OPEN_BATCH_COUNT
             && (own_bytes < max_bytes / source_count || own_bytes + other_bytes < max_bytes)
