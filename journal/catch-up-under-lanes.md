@@ -58,7 +58,7 @@ The rows below are cumulative, with a gap of 20 heights. Prototypes produced the
 | No repair of batches for 3 s, while the chain advances | 39 of 40, and the test passes. Those repairs duplicated the stored blocks |
 
 Restoring batches while far behind, and a wait of 2 s for a cut, changed nothing. `returning_validator_stays_ready_on_a_link_of_twice_the_load` is the test.
-It is at the limit of the link, so about one seed in 20 to 40 needs a second attempt.
+It is at the limit of the link, so about one seed in 20 needs a second attempt: the final code has 38 of 40.
 
 ## The rate of stored blocks
 
@@ -72,8 +72,10 @@ Headers leave 92% of a link, and parity left 80%. On 12 Mbit/s that is 1.19 MB/s
 | With it: a pause drops the bulk messages that wait for TCP | 27, 35 | 74, 77 without the deferred parity |
 | With it: on a slow link, new heights precede those of an acknowledged request | No block came twice | 61, 62 |
 | All | 13, 16 at the end | 55, 57 |
+| All, and parity returns once the rate is four times that of the last congestion | 17, 17 at the end | 55, 59 |
 
 The pauses have three to six seeds, and vary by 10 s between them. No single change shortens them, since duplicates take what it frees. A slower growth of the rate, and doubled timeouts, added nothing.
+Without the last row, one second of loss on a fast link deferred the parity for good, and `second_of_total_loss_delays_a_catch_up_by_seconds` took up to 13 s instead of 9.
 The first version of `returning_validator_gains_on_a_link_of_1_5_times_the_load` ran with the deferred parity alone, and missed its 30 heights with 33.
 
 ## What remains

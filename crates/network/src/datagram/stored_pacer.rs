@@ -22,6 +22,8 @@ const INCREASE_FACTOR: f64 = 1.2;
 /// Loss lowers the rate to its delivered part, within these factors. A deeper cut on all paths at once leaves the link idle.
 const DECREASE_FACTOR: f64 = 0.7;
 const MAX_DECREASE_FACTOR: f64 = 0.85;
+/// A rate beyond this multiple of the delivered one shows that the congestion has ended.
+const MAX_SATURATED_RATIO: f64 = 4.0;
 /// A sample shows congestion above these fractions, the first beyond the random loss. The burst of a live block fills a
 /// queue only for a part of its time.
 const MAX_LOST_FRACTION: f64 = 0.04;
@@ -127,7 +129,10 @@ impl StoredPacer {
 
     /// Whether the present transfer has reached the capacity of the path.
     pub fn is_saturated(&self, now: Instant) -> bool {
-        self.congestion.is_some() && self.is_active(now)
+        self.is_active(now)
+            && self
+                .congestion
+                .is_some_and(|(_, delivered_rate)| self.rate <= MAX_SATURATED_RATIO * delivered_rate)
     }
 
     pub fn is_active(&self, now: Instant) -> bool {
