@@ -391,6 +391,7 @@ Bugs:
 - [baseline](baseline.md)
 - [slow-paths](slow-paths.md): the time of preparation, `genesis`, reports and the TypeScript replay
 - [publication](publication.md): the runs behind the published report, its marks, and the manual
+- [figures-of-0.3.0](figures-of-0.3.0.md): faults, 4,000 validators and one machine, which 0.5.0 has not run at full size
 
 Bugs:
 

@@ -38,3 +38,26 @@ Each mode now has its own chart, whose axis starts below the least value and has
 
 It had 41,400 words. Most tuning values were already documented at their constants, so the pages had been second copies that went out of date.
 They now explain each mechanism once, and keep the values that a user sets or relies on. The check's exemptions moved to `crates/bench/src/check/mod.rs`.
+
+## What the rehearsal and the first results changed
+
+Every part but the repeats in `individual` mode ran with `--rehearsal` on six local hosts, on a saturated machine. No run failed.
+
+| Finding | Change |
+|---|---|
+| By reading: the final report would refuse the history of a failed run above 256 MiB, and nothing could be copied before the end | A larger limit, and the results are copied after each step |
+| The column "Contention" left the page, since no synthetic run was saturated beside its steal time | It wraps, and the browser test has such a run |
+| The real page said yes above three runs at the peak load that had missed their limits, and did not name its own load | Its first screen names both |
+| The nine concurrent small runs had up to 42% steal time, and a higher p99 than 1,000 validators | None. The curve's left end overstates the p99, and the manual says so |
+
+## Following the manual
+
+These were done by hand, once each, with development builds of 0.5.0. No test repeats the last two.
+
+| Check | Result |
+|---|---|
+| The README's commands on a fresh clone, and `bench sweep` installed elsewhere | They work. `double.sh` rebuilt for five minutes after `cargo run`, because it selected its binary with other features. That is fixed |
+| `dkg`, a joiner, two archives, pruning, `sync-state`, `drain` and the bridge | They work. The first change listed every validator's encryption key, and `devnet` did not name an application that failed to start. Both are fixed |
+| All tests but the simulator's and the doctests, on two cores with a raised priority on a busy machine | All passed, without a change. The process tests took about 30 minutes in all |
+| Devnets of 0.1.0, 0.2.0 and 0.3.0, resumed with 0.5.0 | Each kept its proofs, changed its epoch, pruned its heights, and proved its first payment through an archive. No segment was due for deletion yet |
+| tower-abci 0.19.1's `kvstore_38`, and a Python store that checks the order of calls | With 10 SIGKILLs of a node and 10 of its application at random times, 30 of 30 results were proved, and no node diverged or reported a violation |
