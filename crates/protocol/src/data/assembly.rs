@@ -64,7 +64,7 @@ pub struct Assembly {
     is_announced: bool,
     /// Whether this validator has found that it is no repairer of its cell.
     is_plain_member: bool,
-    pub pulls: Pulls,
+    pulls: Pulls,
     /// Set while this validator sends its own block.
     upload: Option<Upload>,
     served_counts: BTreeMap<ValidatorIndex, usize>,

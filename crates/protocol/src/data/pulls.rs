@@ -11,7 +11,7 @@ use super::tree::Tree;
 use crate::{
     coding::StripeSet,
     message::{LaneMessage, Message},
-    overlay::{backoff::Backoff, context::Context, outbox::Outbox},
+    overlay::{backoff::Backoff, outbox::Outbox},
 };
 
 /// The turn of the members of a host that are not its repairers. They pass nothing on, and by then a batch that no cut needs
@@ -67,26 +67,11 @@ impl SpreadHistory {
     }
 }
 
-/// Whether a request goes to another region or stays within this one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Scope {
-    Remote,
-    Local,
-}
-
-impl Scope {
-    pub fn from_peer(peer: ValidatorIndex, context: &Context) -> Self {
-        if context.config.is_region_member(peer) { Self::Local } else { Self::Remote }
-    }
-}
-
 struct Source {
     peer: ValidatorIndex,
     is_local: bool,
     announced: StripeSet,
     requested: StripeSet,
-    /// The monotonic time of the first request that it has not answered.
-    requested_at_us: Option<u64>,
     timeout_count: u32,
 }
 
@@ -106,9 +91,6 @@ pub struct Pulls {
     pub is_overdue: bool,
     /// When a poll first found that.
     overdue_at_us: Option<u64>,
-    /// By `Scope`, the monotonic time before which no request leaves, and whether one has left since the caller reset this.
-    pub earliest_times_us: [u64; 2],
-    pub has_requested: [bool; 2],
 }
 
 impl Pulls {
@@ -124,8 +106,6 @@ impl Pulls {
             query_backoff,
             is_overdue: false,
             overdue_at_us: None,
-            earliest_times_us: [0; 2],
-            has_requested: [false; 2],
         }
     }
 
@@ -150,22 +130,9 @@ impl Pulls {
             Some(source) => source.announced |= announced,
             None => {
                 let (is_local, requested) = (tree.is_local(peer), StripeSet::default());
-                self.sources.push(Source {
-                    peer,
-                    is_local,
-                    announced,
-                    requested,
-                    requested_at_us: None,
-                    timeout_count: 0,
-                });
+                self.sources.push(Source { peer, is_local, announced, requested, timeout_count: 0 });
             }
         }
-    }
-
-    /// Takes an answer of `peer`, and returns the time since its request.
-    pub fn record_answer(&mut self, peer: ValidatorIndex, now_us: u64) -> Option<u64> {
-        let source = self.sources.iter_mut().find(|source| source.peer == peer)?;
-        Some(now_us - source.requested_at_us.take()?)
     }
 
     /// How long the stripes of this block have taken so far, which is long where links or hosts are slow. It follows
@@ -230,16 +197,11 @@ impl Pulls {
         self.is_overdue = is_immediate
             || (is_urgent && outbox.timers.poll(urgent_us))
             || outbox.timers.poll(self.get_overdue_us(quarter_count, tree));
-        if !self.is_overdue
-            || !self.poll_host_turn(cell_rank, tree, outbox)
-            || !outbox.timers.poll(self.earliest_times_us[Scope::Local as usize])
-        {
+        if !self.is_overdue || !self.poll_host_turn(cell_rank, tree, outbox) {
             return;
         }
         let local = self.request_stripes(true, (held, missing), tree, outbox);
-        let remote_at_us = self
-            .get_overdue_us(6 * (rank.unwrap_or(0) + 1), tree)
-            .max(self.earliest_times_us[Scope::Remote as usize]);
+        let remote_at_us = self.get_overdue_us(6 * (rank.unwrap_or(0) + 1), tree);
         if tree.proposal.layout.count_needed(held | local) == 0
             || !(is_immediate || outbox.timers.poll(remote_at_us))
         {
@@ -338,8 +300,6 @@ impl Pulls {
         for group in choices.chunk_by(|first, second| first.2 == second.2) {
             let (source, stripes) = (&mut sources[group[0].2], group.iter().map(|choice| choice.1).collect());
             source.requested |= stripes;
-            source.requested_at_us.get_or_insert(context.now.monotonic_us);
-            self.has_requested[usize::from(is_local)] = true;
             send_request(vec![source.peer], (stripes, false), tree, outbox);
         }
         if !has_timer && !choices.is_empty() {

@@ -23,9 +23,6 @@ use crate::{
 /// by the first factor while it sends batches, and by the second while its lane is limited. Each step adds one block.
 const BATCH_FACTOR: usize = 2;
 const LIMITED_FACTOR: usize = 3;
-/// The time grows by this further factor while a limited lane makes some of the stream final. Another lane would only add to
-/// the queues.
-const ADVANCING_FACTOR: u64 = 2;
 /// This many full blocks count as one, since no other source would have found room in them.
 const FULL_BLOCK_COUNT: u64 = 6;
 
@@ -56,8 +53,6 @@ pub struct Progress {
     requested_at_us: Option<u64>,
     /// The monotonic time since which the source has claimed a limit that no batch explains.
     unexplained_since_us: Option<u64>,
-    /// The last monotonic time at which the oldest entry became final or expired.
-    advanced_at_us: u64,
 }
 
 /// What a `source` in another region adds to each timeout for a message.
@@ -116,9 +111,7 @@ impl Progress {
         let removed = std::iter::from_fn(|| {
             self.sent_entries.pop_front_if(|sent| pool.get_entry(sent.entry_id).is_none())
         });
-        let age_us = context.now.monotonic_us - removed.last()?.sent_at_us;
-        self.advanced_at_us = context.now.monotonic_us;
-        Some(age_us)
+        removed.last().map(|sent| context.now.monotonic_us - sent.sent_at_us)
     }
 
     /// Whether the oldest entry has missed `block_count` blocks, and was sent at least `age_us` ago.
@@ -154,9 +147,6 @@ impl Progress {
             LaneState::Limited => LIMITED_FACTOR,
         };
         let age_us = context.timeouts.get_transaction_us() * (factor * (4 + failure_count)) as u64 / 4;
-        let is_advancing =
-            state == LaneState::Limited && context.now.monotonic_us < self.advanced_at_us + age_us / 2;
-        let age_us = if is_advancing { ADVANCING_FACTOR * age_us } else { age_us };
         self.is_overdue(factor + 1, age_us + QUEUEING_FACTOR * store.get_pull_delay_us(context), context)
     }
 

@@ -13,7 +13,10 @@ pub struct RecentDelay {
 
 impl RecentDelay {
     pub fn record_sample(&mut self, delay_us: u64, now_us: u64) {
-        *self = Self { delay_us: self.get_delay_us(now_us).max(delay_us), recorded_at_us: now_us };
+        *self = Self {
+            delay_us: self.get_delay_us(now_us).max(delay_us.min(MAX_DELAY_US)),
+            recorded_at_us: now_us,
+        };
     }
 
     pub fn get_delay_us(&self, now_us: u64) -> u64 {

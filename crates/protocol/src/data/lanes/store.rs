@@ -10,22 +10,10 @@ use tiercert_types::{
     Block, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex,
 };
 
-use super::{
-    payload::Payload,
-    queueing::Queueing,
-    recent_delay::{MAX_DELAY_US, RecentDelay},
-    repair_gate::RepairGates,
-    stream::ENTRY_OVERHEAD_BYTES,
-    window::LIMITED_US,
-};
+use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
 use crate::{
     chain::Chain,
-    data::{
-        assembly::Assembly,
-        pulls::{Scope, SpreadHistory},
-        recent_bytes::RecentBytes,
-        sources::CANDIDATE_COUNT,
-    },
+    data::{assembly::Assembly, pulls::SpreadHistory, recent_bytes::RecentBytes, sources::CANDIDATE_COUNT},
     execution::Work,
     message::{BatchHeader, BatchId, BatchStripes, CutPart, LaneEntry, Sequence, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
@@ -158,7 +146,6 @@ pub struct Lane {
     slot_bytes: RecentBytes,
     /// Whether the latest final block took from it, and left a batch that had long been complete.
     pub is_backlogged: bool,
-    repair_gates: RepairGates,
     dropped_at_us: u64,
 }
 
@@ -256,7 +243,8 @@ impl Lane {
 pub struct Store {
     lanes: BTreeMap<ValidatorIndex, Lane>,
     pub spreads: SpreadHistory,
-    queueing: Queueing,
+    /// The age of stripes that arrived after their repair. They were only queued, so requests wait for that long.
+    duplicate_age: RecentDelay,
     /// From the last regular stripe of a batch to its completion.
     repair_wait: RecentDelay,
     /// Each with the monotonic time until which its lane is not used.
@@ -311,9 +299,8 @@ impl Store {
             .saturating_sub(DUPLICATE_FACTOR * self.get_pull_delay_us(context))
     }
 
-    /// The queueing by which timeouts grow.
     pub fn get_pull_delay_us(&self, context: &Context) -> u64 {
-        self.queueing.get_delay_us(context.now.monotonic_us).min(MAX_DELAY_US)
+        self.duplicate_age.get_delay_us(context.now.monotonic_us)
     }
 
     /// Returns the recent bytes of this validator's lane, and the mean of the lanes that have any.
@@ -429,26 +416,17 @@ impl Store {
             lane.batches.get_mut(&id.sequence).expect("the batch was inserted");
         let is_held = |(index, _): &(u8, _)| assembly.get_stripe((*index).into()).is_some();
         // A repaired stripe is late by the delay itself, which it would raise without end.
-        if !is_repair && !stripes.is_empty() && !assembly.get_proposal().layout.is_copied() {
-            self.queueing.record_stripe(
-                now_us - assembly.get_start_us(),
-                stripes.iter().any(is_held),
-                now_us,
-            );
-        }
+        let is_duplicate =
+            !is_repair && !assembly.get_proposal().layout.is_copied() && stripes.iter().any(is_held);
         if !assembly.is_complete() && !stripes.iter().all(is_held) {
             *progress_at_us = now_us;
             *regular_at_us = if is_repair { *regular_at_us } else { now_us };
         }
-        if is_repair
-            && !stripes.is_empty()
-            && let Some(elapsed_us) = assembly.pulls.record_answer(sender, now_us)
-        {
-            let scope = Scope::from_peer(sender, context);
-            self.queueing.record_answer(sender, elapsed_us, context);
-            lane.repair_gates.record_answer(scope, elapsed_us, context);
-        }
+        let age_us = now_us - assembly.get_start_us();
         assembly.insert(sender, (stripes, announced, is_repair), context, outbox);
+        if is_duplicate {
+            self.duplicate_age.record_sample(age_us, now_us);
+        }
     }
 
     pub fn record_tip(&mut self, source: ValidatorIndex, quorum_tip: Sequence, limited_tip: Sequence) {
@@ -487,10 +465,7 @@ impl Store {
                         assembly.restore_payload(context, outbox).map(|bytes| Payload::decode(&bytes));
                     completed.extend(batch.payload.is_some().then_some(id));
                     assembly.record_spread(&mut self.spreads);
-                    self.repair_wait.record_sample(
-                        (batch.progress_at_us - batch.regular_at_us).min(MAX_DELAY_US),
-                        now_us,
-                    );
+                    self.repair_wait.record_sample(batch.progress_at_us - batch.regular_at_us, now_us);
                 }
                 assembly.poll_sending(context, outbox);
                 assembly.announce_body(context, outbox);
@@ -501,13 +476,8 @@ impl Store {
                     && (!lacks_saved_block || assembly.has_timely_stripe())
                     && (sequence >= lane.first_open || named_ids.contains(&id))
                 {
-                    lane.repair_gates.pull_stripes(
-                        assembly,
-                        self.queueing.get_delay_us(now_us),
-                        named_ids.contains(&id),
-                        context,
-                        outbox,
-                    );
+                    assembly.delay_pulls(self.duplicate_age.get_delay_us(now_us));
+                    assembly.pull_missing(|| false, context, outbox);
                 }
                 if completed.last() == Some(&id) {
                     lane.slot_bytes.add_bytes(

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tiercert_types::ValidatorIndex;
 
-use super::{queueing::compute_round_trip_us, recent_delay::MAX_DELAY_US};
+use super::recent_delay::MAX_DELAY_US;
 use crate::{
     message::{Acknowledgement, Sequence},
     overlay::context::Context,
@@ -60,8 +60,10 @@ pub struct Window {
 
 /// The time from sending a batch to `acknowledgement` over idle links.
 fn compute_base_us(acknowledgement: &Acknowledgement, context: &Context) -> u64 {
-    compute_round_trip_us(acknowledgement.validator, context)
-        + MAX_DELAY_US.min(acknowledgement.repair_wait_us.into())
+    let (own_region, region) =
+        (context.config.region, context.config.topology.get_region(acknowledgement.validator));
+    let delay_us = if region == own_region { 0 } else { context.delays.get_delay_us(own_region, region) };
+    2 * delay_us.min(context.timeouts.delay_us) + MAX_DELAY_US.min(acknowledgement.repair_wait_us.into())
 }
 
 impl Window {
