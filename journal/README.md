@@ -98,6 +98,7 @@ Bugs:
 - [data-path-designs](data-path-designs.md): three designs compared
 - [lanes-redesign](lanes-redesign.md)
 - [lanes-only](lanes-only.md): deleting the estimates, and admission by credit
+- [lanes-under-overload](lanes-under-overload.md): offering each transaction once, and the reverted gate on repairs
 - [data-path](data-path.md): a block on a network with MTU 1,500 and loss
 - [dissemination](dissemination.md): whole blocks against stripes
 - [block-relays](block-relays.md)

@@ -67,3 +67,4 @@ The cases without overload or faults are unchanged. **Two got worse, and neither
 With the estimates, a proposer got each transaction once. It now gets all that is not final, which is about twice at the ordinary load, and over three times on hosts whose rounds take seconds.
 On links of 5 Mbit/s, 6 of 64 seeds of `first_full_blocks_do_not_stall_links_of_5_mbit_s` miss a limit. Seed 460 of the random campaign misses the bound on inclusion, beside faulty validators that fill the sources' queues.
 With blocks every 5 s and an overload at one validator, seed 39 of 64 has refusals by a validator that is not ready. It passed at 57d5a056, and is not traced.
+[lanes-under-overload.md](lanes-under-overload.md) continues with these.
