@@ -62,6 +62,21 @@ The others: `floor-p` 1, `floor-p-plus-2` 34, `no-evidence-from-heights` 34, `he
 `ready-on-old-blocks` 42, `ready-on-old-saved-height` 159, `ready-with-lagging-clock` 4, `history-above-max-block-bytes` 1192,
 `keep-live-blocks` 369, `history-from-one-peer` 369.
 
+### A partial run for 0.5.0
+
+| Mutants | Result |
+|---|---|
+| The 40 of the key ceremony, and the 32 that name a test | All detected |
+| 33 of the 56 that need a seed | Detected. `pool-filling` at seed 98, `no-forwarding` at 11, `floor-p-plus-2` at 814 and `no-parent-check` at 1535 |
+| `schedule-capture`, `history-above-max-block-bytes`, `keep-live-blocks`, `history-from-one-peer`, `catch-up-erases-evidence`, `stale-evidence`, `blame-share-relay` | **Not detected in 250 seeds,** where the script's default is 50,000. The first five needed over 350 before |
+| The 16 from `invented-shares` to `transactions-in-unexecuted-block` | **Not run,** for lack of time |
+
+The searches with the promises alone ran only for `no-repetition-check`. Two new mutants survived at first. `entry-before-the-sync` got a test with a slow disk.
+`leaver-erases-before-a-saved-block` had left one of three guards in place.
+
+`unvalidated-next-proposer` forwarded transactions to the proposer that an unvalidated block implied. Offers now follow the root's schedule, so that defect has no successor.
+Its other half accepted a proposal out of turn, and is now `proposal-out-of-turn`, with a scripted test.
+
 ## Faults found in the restructured protocol
 
 1. **Blocks of skipped views.** The limit on pending blocks counted heights. With one validator down, a faulty proposer had
