@@ -12,13 +12,14 @@
 | It chooses no new source whose lane has repeatedly delayed views | It went from one faulty source to the next | With false tips at the low load, the worst p99 of 8 seeds from 7.2 to 5.0 s. At the high load, one seed has 7.6 s |
 | A late batch limits its lane beyond its acknowledgement only if no repair explains the delay | The first repair after a relay's failure limited the lane for 1 s | No gain was measured alone |
 | The stripes of a body of up to 32 KB are no bulk messages | A cut of 39 batches has 1,116 bytes, so it was not copied. It queued for 337 ms behind batches, and its view was skipped | With blocks every 5 s, 0 of 64 seeds have refusals instead of 1, and the slowest round of 4 takes 342 ms instead of 443 |
-| A voter counts open batches in blocks, as their source does | It counted memory, which for 16-byte transactions is six times more. So it dropped the batches of correct sources | 0 of 32 seeds with blocks of 2 KB miss the bound on inclusion, instead of 2 |
+| A voter has at least 256 KB for open batches | Sources count them in blocks, and voters in memory, which for 16-byte transactions is six times more. So voters dropped the batches of correct sources | 0 of 32 seeds with blocks of 2 KB miss the bound on inclusion, instead of 2 |
 
 Mistakes on the way:
 
 - The first offers waited for a *valid* block. After a rejected one the next proposer seals at once, so it had nothing.
 - Naming only the previous transaction, in place of a block, was not built. That one can reach a block by another way, and so hide a gap.
-- The first fix of the open batches raised the limit on memory. Faulty sources filled that too, and two seeds of the campaign exceeded its bound.
+- Two fixes of the open batches let voters hold what sources may send at any block size. With blocks of 64 KB, three seeds of the campaign then exceeded its bound on memory.
+  So the mismatch remains above the smallest blocks. The fix belongs in the source, which should count memory too.
 - Seeds 460, 564, 926, 1082 and 1173 passed before any fix, since the timing had changed. Of seeds 400 to 1,599, only 1370 missed the bound.
 
 ## Repairs on congested links

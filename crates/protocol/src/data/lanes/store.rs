@@ -28,6 +28,8 @@ const MAX_OPEN_BATCH_COUNT: usize = 128;
 const MAX_SETTLED_BATCH_COUNT: usize = 512;
 /// A validator holds this multiple of both limits, since it may lag. It keeps as much of the settled batches for its peers.
 const HOLDING_FACTOR: usize = 2;
+/// The least memory for open batches. Sources count those in blocks, and tiny transactions take six times their size.
+const MIN_OPEN_HOLDING_BYTES: usize = 256 << 10;
 /// An open batch is dropped after this time or `inclusion_us`, by which its entry validators have used another lane.
 const MAX_BATCH_AGE_US: u64 = 30_000_000;
 /// They leave a lane only after final blocks without their transactions, so it also outlasts this many. If a halt dropped
@@ -62,14 +64,6 @@ impl Batch {
     fn get_memory_bytes(&self) -> usize {
         self.signed.header.layout.body_bytes as usize
             + ENTRY_OVERHEAD_BYTES * self.payload.as_ref().map_or(0, Payload::get_length)
-    }
-
-    /// What it counts against the limit on open batches. That is in blocks, as the limit of its source is, and not in memory,
-    /// which for tiny transactions is several times more.
-    fn compute_held_bytes(&self, context: &Context) -> usize {
-        let (config, entry_count) = (&context.config, self.payload.as_ref().map_or(0, Payload::get_length));
-        (entry_count * config.parameters.max_block_bytes / config.get_max_transaction_count())
-            .max(self.signed.header.layout.body_bytes as usize)
     }
 
     /// What its open entries take of a block, by their size or by their number.
@@ -335,15 +329,15 @@ impl Store {
 
     /// Whether the batch of `header`, which is not held, would be kept. Each source has a reserve beside the shared memory.
     pub fn has_room_for(&self, header: &BatchHeader, context: &Context) -> bool {
-        let (max_bytes, source_count) =
-            (get_holding_bytes(context), CANDIDATE_COUNT * context.config.topology.region_count);
+        let (max_bytes, source_count) = (
+            get_holding_bytes(context).max(MIN_OPEN_HOLDING_BYTES),
+            CANDIDATE_COUNT * context.config.topology.region_count,
+        );
         let Some(lane) = self.lanes.get(&header.id.source) else { return true };
         let open = lane.batches.range(lane.first_open.max(header.first_open)..).map(|(_, batch)| batch);
-        let measure_batch = |batch: &Batch| batch.compute_held_bytes(context);
-        let own_bytes: usize = open.clone().map(measure_batch).sum();
-        let other_lanes = self.lanes.iter().filter(|(source, _)| **source != header.id.source);
-        let other_bytes: usize =
-            other_lanes.flat_map(|(_, lane)| lane.iter_open_batches()).map(measure_batch).sum();
+        let own_bytes: usize = open.clone().map(Batch::get_memory_bytes).sum();
+        let other_bytes =
+            self.lanes.values().map(Lane::sum_open_bytes).sum::<usize>() - lane.sum_open_bytes();
         header.id.sequence > lane.dropped_tip
             && open.count() < HOLDING_FACTOR * MAX_OPEN_BATCH_COUNT
             && (own_bytes < max_bytes / source_count || own_bytes + other_bytes < max_bytes)
