@@ -48,3 +48,14 @@ The same executable lost 62% of the transactions, and six minutes later none. In
 
 The second step tested a guess: that steal time is the hypervisor's work of providing pages that the guest had returned. **It was wrong, or a small part.** Two minutes later, at the ordinary load,
 three machines lost more time than they used, and one of them was new. Steal time moves between machines within minutes. So no choice of machines removes it, and the published runs took it as it came.
+
+## One machine, with the final code
+
+`zaredo.toml` unchanged, on one idle virtual machine of 32 cores with one virtual disk, in turns. No transaction timed out, and no promise was violated.
+
+| Version | Full p50 | Full p99 | Saved p99 | Missed slots | Refused | CPU ms a block |
+|---|---|---|---|---|---|---|
+| dab586e | 471, 455, 451 | 1,258, 3,462, 3,250 | 1,895, 4,009, 3,816 | 1, 5, 5 | 0, 2,969, 3,791 | 11.2, 10.7, 10.5 |
+| a5f94567 | 469, 457, 476 | 1,844, 733, 1,480 | 2,163, 963, 2,176 | 1, 0, 1 | 143, 0, 107 | 11.4, 11.0, 11.5 |
+
+The median is 8 ms higher on average, where d2f32c0 had 30 ms in two of three pairs. The slow rounds of both versions remain, and the runs of five minutes on 24 machines, each with its own disk, have none.
