@@ -17,6 +17,7 @@ use maud::{Markup, html};
 use self::components::{render_charts, render_document};
 use crate::{
     bad_shares::find_comparisons,
+    format::format_count,
     group::{Group, describe_machines},
     results::Failure,
     verdict::{Criteria, Verdict, judge_group},
@@ -80,7 +81,8 @@ fn render_other_groups(groups: &[Group], criteria: Criteria) -> Markup {
                 summary {
                     strong { "Setup " (group.number) ": " } (group.get_label())
                     small {
-                        (describe_machines(group.get_first_run())) "; "
+                        (describe_machines(group.get_first_run())) "; a block every "
+                        (format_count(group.get_first_run().layout.block_interval_ms)) " ms; "
                         (method::describe_faults(group.get_first_run()))
                     }
                 }

@@ -138,3 +138,9 @@ fn the_shipped_report_is_what_the_shipped_runs_yield() {
         );
     }
 }
+
+#[test]
+fn a_run_that_was_published_with_0_3_0_still_yields_its_figures() {
+    let runs = RunSet::read(&[Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/run-0.3.0")]).unwrap().runs;
+    Report::build(&runs).assert_page_contains("batch</th><td>10</td><td>190 ms</td><td>271 ms");
+}
