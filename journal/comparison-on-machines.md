@@ -5,6 +5,7 @@
 1. How does each case of the peak load compare with dab586e, when the versions alternate on the same machines?
 2. Where does a round's time go at full size? See [where-the-time-goes](where-the-time-goes.md).
 3. What are the published figures of 0.5.0?
+4. Does the final code double at share width 6 within 480 s, and do its figures differ from the published ones?
 
 The smallest cluster that answers them is the published one: 24 machines of 8 cores, with MTU 1,500, cubic and 0.1% loss.
 
