@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import random
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 from signal import SIGKILL
 
@@ -82,7 +82,10 @@ async def force_handover(api: Api, generator: random.Random) -> None:
             *(approve_statement(node, generator.choice(statement_paths)) for node in cluster.validators)
         )
         await asyncio.sleep(generator.choice((0, 2)))
-        await asyncio.gather(*(approve_statement(node, statement_paths[0]) for node in cluster.validators))
+        approvals = await asyncio.gather(*(approve_statement(node, statement_paths[0]) for node in cluster.validators))
+        # If more than f have voted for the other statement, only that one can still get t votes.
+        if approvals.count(False) > cluster.fault_bound:
+            await asyncio.gather(*(approve_statement(node, statement_paths[1]) for node in cluster.validators))
 
 
 async def propose_statements(cluster: Cluster, omitted_node: Node) -> list[Path]:
@@ -102,7 +105,10 @@ async def propose_statements(cluster: Cluster, omitted_node: Node) -> list[Path]
     return paths
 
 
-async def approve_statement(node: Node, path: Path) -> None:
-    # A validator refuses once t have approved another statement. The next recovery shows whether the epoch has ended.
-    with suppress(CommandError):
+async def approve_statement(node: Node, path: Path) -> bool:
+    """Returns False if the validator refuses, as it does once it has seen t approvals of another statement."""
+    try:
         await node.run_tiercert("epoch", "force", "approve", path, "--config", node.config_path)
+    except CommandError:
+        return False
+    return True
