@@ -464,6 +464,7 @@ Bugs:
 - [independent-check-4](independent-check-4.md)
 - [independent-check-5](independent-check-5.md)
 - [independent-check-6](independent-check-6.md): changes of the set, followers, the ledger and pruning in one history
+- [independent-check-7](independent-check-7.md): the release of 0.5.0, and a halt that reordered transactions
 
 Bugs:
 
