@@ -118,7 +118,6 @@ fn publication_check_names_each_gap() {
 }
 
 #[test]
-#[ignore = "docs/results measures 0.3.0; enable this with the output of scenarios/publish"]
 fn the_shipped_report_has_every_required_run() {
     let directory = get_shipped_directory();
     let runs = RunSet::read(&[directory.join("runs")]).unwrap().runs;
