@@ -51,6 +51,7 @@ On 39 machines, 150 of 167 dealings took 585 s: 0.5 MB/s of the 1 MB/s that the 
 | After | 0 | 0 | The same |
 
 The simulator has no slow start, so it shows the mechanisms and not the loss. Two runs with emulated packets were useless, because other work saturated the machine.
+On 24 machines both fixes together [doubled the rate](comparison-on-machines.md#the-final-code-on-the-machines).
 
 ## Each dealing was stored twice
 

@@ -60,3 +60,18 @@ three machines lost more time than they used, and one of them was new. Steal tim
 | a5f94567 | 469, 457, 476 | 1,844, 733, 1,480 | 2,163, 963, 2,176 | 1, 0, 1 | 143, 0, 107 | 11.4, 11.0, 11.5 |
 
 The median is 8 ms higher on average, where d2f32c0 had 30 ms in two of three pairs. The slow rounds of both versions remain, and the runs of five minutes on 24 machines, each with its own disk, have none.
+
+## The final code on the machines
+
+These are all runs of e9fe1862, in order, after the published ones. [Performance](../docs/performance.md) has their latencies. None violated a promise.
+
+| Scenario | Result | CPU ms a block | Run queue, ms a block | Worst steal time, % |
+|---|---|---|---|---|
+| `doubling`, share width 6 | The 167 dealings took 359 s, and the change 395 s. 84a6089 had 150 after 585 s | 22 | 80 | 27 |
+| `ordinary/national-peak` | 9.1% refused | 35 | 171 | 43* |
+| `five-regions/region-loss` | 44% completed. Rounds took up to 1.5 s before the loss | 61 | 380 | 51* |
+| The same | 99.97% completed. The rounds were normal again after 4 s, and took up to 826 ms from 10 s after the loss | 33 | 148 | 23 |
+| `five-regions/ordinary-load` | Full p50 346, p99 467 | 10.0 | 25 | 18 |
+
+**The loss of a region has two outcomes.** Of the eight runs with lanes here, the two without a saturated host completed their transactions, and the six with one collapsed.
+A collapse about doubles the CPU time of a block, so it sustains itself. [No attempt](overloaded-hosts.md) has turned it into refusals. That is what stands between the peak load and its limit.
