@@ -33,18 +33,49 @@ pub struct Submission {
     pub gas_wanted: u64,
 }
 
-/// One result for each [`Submission`] of a command.
-pub type Admissions = Vec<std::result::Result<(), Refusal>>;
+/// What became of one [`Submission`].
+///
+/// The pool holds a transaction that is not refused until it is final, has expired or is [evicted](Command::Evict).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Accepted,
+    /// The command has neither added the transaction to the pool nor passed it on to anybody, and never will.
+    Refused(Refusal),
+    /// Another node may have the transaction, but none has confirmed that.
+    Unknown,
+}
+
+impl Outcome {
+    pub(crate) fn into_result(self) -> Result<()> {
+        match self {
+            Self::Accepted => Ok(()),
+            Self::Refused(refusal) => Err(refusal.into()),
+            Self::Unknown => Err(ErrorCode::Timeout
+                .with_message("no validator has confirmed the transaction; the outcome is unknown")),
+        }
+    }
+}
+
+impl From<std::result::Result<(), Refusal>> for Outcome {
+    fn from(admission: std::result::Result<(), Refusal>) -> Self {
+        admission.map_or_else(Self::Refused, |()| Self::Accepted)
+    }
+}
+
+/// One outcome for each [`Submission`] of a command.
+pub type Outcomes = Vec<Outcome>;
 
 #[derive(Debug)]
 pub enum Command {
     /// Adds transactions to the pool in order. After a refusal, the later ones must be refused too.
+    ///
+    /// If `reply` is dropped, every outcome is [`Outcome::Unknown`].
     Submit {
         submissions: Vec<Submission>,
         client: ClientId,
         /// Its part of `max_request_bytes` accounts for `submissions`, also if the client has gone.
         request_body: Bytes,
-        reply: oneshot::Sender<Admissions>,
+        reply: oneshot::Sender<Outcomes>,
     },
     /// Stops forwarding a transaction that has failed a recheck of the application.
     Evict(Hash),
@@ -92,6 +123,16 @@ impl CommandSender {
     pub async fn get_diagnostics(&self) -> Result<Diagnostics> {
         self.call(Instant::now(), |reply| Command::GetDiagnostics { reply }).await
     }
+}
+
+/// Like [`wait_for_reply`], for a [`Command::Submit`] of `count` transactions.
+pub(crate) async fn wait_for_outcomes(
+    count: usize,
+    deadline: Instant,
+    reply: oneshot::Receiver<Outcomes>,
+) -> Outcomes {
+    let outcomes = wait_for_reply("the protocol thread", deadline, reply).await;
+    outcomes.unwrap_or_else(|_| vec![Outcome::Unknown; count])
 }
 
 /// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later. `sender` is for the message of a timeout.

@@ -45,7 +45,7 @@ mod uploads;
 mod waits;
 
 pub use application::ApplicationHost;
-pub use command::{Admissions, Command, Submission};
+pub use command::{Command, Outcome, Outcomes, Submission};
 pub use ledger::Ledger;
 pub use retention::{CeremonyStore, PruningLimit};
 pub use server::serve;

@@ -5,11 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Deserialize;
 use tiercert_types::{ClientId, Hash, MAX_PAYLOAD_BYTES, Refusal, Transaction};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout_at},
+};
 use utoipa::ToSchema;
 
 use crate::{
-    command::{Command, Submission},
+    command::{Command, Outcome, Submission, wait_for_outcomes},
     error::{ErrorCode, Result},
     ledger::{Ledger, Lookup},
     progress::Progress,
@@ -126,9 +129,10 @@ pub(crate) async fn submit_to_pool(
                 Ok(results.into_iter().zip(keys).map(accept_if_final).collect())
             }
             None => {
-                let build_command = |reply| Command::Submit { submissions, client, request_body, reply };
-                let admissions = api.commands.call(deadline, build_command).await?;
-                Ok(admissions.into_iter().map(|admission| Ok(admission?)).collect())
+                let (count, (reply, outcomes)) = (submissions.len(), oneshot::channel());
+                api.commands.send(Command::Submit { submissions, client, request_body, reply }).await?;
+                let outcomes = wait_for_outcomes(count, deadline, outcomes).await;
+                Ok(outcomes.into_iter().map(Outcome::into_result).collect())
             }
         }
     };

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use tiercert_api::{Admissions, Submission};
+use tiercert_api::{Outcome, Outcomes, Submission};
 use tiercert_protocol::{Admission, Ticket, Validator};
 use tiercert_types::{ClientId, Refusal};
 use tokio::sync::oneshot;
 
 struct Request {
     /// A deferred transaction has [`Refusal::Syncing`], which is its result if the validator's role ends.
-    admissions: Admissions,
+    admissions: Outcomes,
     deferred_count: usize,
-    reply: oneshot::Sender<Admissions>,
+    reply: oneshot::Sender<Outcomes>,
 }
 
 impl Request {
@@ -33,7 +33,7 @@ impl SubmissionRequests {
         &mut self,
         submissions: Vec<Submission>,
         client: ClientId,
-        reply: oneshot::Sender<Admissions>,
+        reply: oneshot::Sender<Outcomes>,
         validator: Option<&mut Validator>,
     ) {
         self.last_request_id += 1;
@@ -59,7 +59,8 @@ impl SubmissionRequests {
                 }
             }
         };
-        let admissions = submissions.into_iter().enumerate().map(submit_transaction).collect();
+        let admissions =
+            submissions.into_iter().enumerate().map(submit_transaction).map(Outcome::from).collect();
         let request = Request { admissions, deferred_count, reply };
         match deferred_count {
             0 => request.send_reply(),
@@ -70,7 +71,7 @@ impl SubmissionRequests {
     pub fn send_replies(&mut self, validator: &mut Validator) {
         while let Some((Ticket { request_id, index }, result)) = validator.take_decision() {
             let request = self.requests.get_mut(&request_id).expect("each ticket has a request");
-            request.admissions[index] = result;
+            request.admissions[index] = result.into();
             request.deferred_count -= 1;
             if request.deferred_count == 0 {
                 self.requests.remove(&request_id).into_iter().for_each(Request::send_reply);

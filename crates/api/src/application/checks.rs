@@ -13,7 +13,7 @@ use tokio::{
 
 use super::ApplicationHost;
 use crate::{
-    command::{Admissions, Command, CommandSender, Submission, wait_for_reply},
+    command::{Command, CommandSender, Outcome, Outcomes, Submission, wait_for_outcomes, wait_for_reply},
     error::{ApiError, Result},
 };
 
@@ -30,7 +30,7 @@ struct CheckGroup {
     client: ClientId,
     request_body: Bytes,
     commands: mpsc::Sender<Command>,
-    replies: Option<(oneshot::Sender<CheckResults>, oneshot::Sender<Admissions>)>,
+    replies: Option<(oneshot::Sender<CheckResults>, oneshot::Sender<Outcomes>)>,
 }
 
 impl Drop for CheckGroup {
@@ -77,13 +77,16 @@ impl ApplicationHost {
             wait_for_reply("the application", deadline, results).await?;
         let mut admissions = match sent_count {
             0 => Vec::new().into_iter(),
-            _ => wait_for_reply("the protocol thread", deadline, admissions).await?.into_iter(),
+            _ => wait_for_outcomes(sent_count, deadline, admissions).await.into_iter(),
         };
         let results = checks.into_iter().zip(ids).map(|(check, id)| {
             check?;
-            let admission = admissions.next().unwrap_or(Err(Refusal::Overloaded));
+            let admission = admissions.next().unwrap_or(Outcome::Refused(Refusal::Overloaded));
             // Its rechecks would reserve the sender's nonce until it expires.
-            Ok(admission.inspect_err(|_| self.application.withdraw_transaction(id))?)
+            if let Outcome::Refused(_) = admission {
+                self.application.withdraw_transaction(id);
+            }
+            admission.into_result()
         });
         Ok(results.collect())
     }

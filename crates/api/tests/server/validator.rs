@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
-use tiercert_api::{Command, Ledger, Limits, SteadyInstant, Submission, serve};
+use tiercert_api::{Command, Ledger, Limits, Outcome, SteadyInstant, Submission, serve};
 use tiercert_crypto::{Verifier, testing::TestChain};
 use tiercert_storage::Writer;
 use tiercert_types::{
@@ -49,7 +49,9 @@ impl Protocol {
                         assert_eq!(id, transaction.compute_id());
                         self.submitted_ids.push(id);
                         self.clients.push(client);
-                        self.refusal.filter(|_| index >= self.first_refused_index).map_or(Ok(()), Err)
+                        self.refusal
+                            .filter(|_| index >= self.first_refused_index)
+                            .map_or(Outcome::Accepted, Outcome::Refused)
                     });
                 let _ = reply.send(admissions.collect());
             }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tiercert_api::{Admissions, Submission};
+use tiercert_api::{Outcome, Outcomes, Submission};
 use tiercert_client::Failure;
 use tiercert_types::{ClientId, Refusal, Transaction};
 
@@ -13,6 +13,8 @@ pub const MAX_FORWARD_COUNT: usize = 1024;
 /// No attempt starts later, so that all end within the default timeout of a submission. It allows three that time out.
 const RETRY_PERIOD: Duration = Duration::from_secs(7);
 
+type Admissions = Vec<Result<(), Refusal>>;
+
 /// The transactions of one request.
 pub struct Forward {
     pub submissions: Vec<Submission>,
@@ -21,15 +23,16 @@ pub struct Forward {
 
 impl Forward {
     /// Tries `first_upstream`, and then the next ones.
-    pub async fn send_to_upstreams(self, upstreams: &Upstreams, first_upstream: usize) -> Admissions {
+    pub async fn send_to_upstreams(self, upstreams: &Upstreams, first_upstream: usize) -> Outcomes {
         let transactions =
             Vec::from_iter(self.submissions.into_iter().map(|submission| submission.transaction));
         let upstream_count = upstreams.get_count();
         let indices = (0..upstream_count).map(|offset| (first_upstream + offset) % upstream_count);
-        forward_in_order(&transactions, indices, |index| {
+        let admissions = forward_in_order(&transactions, indices, |index| {
             upstreams.forward_batch(index, &transactions, self.client)
         })
-        .await
+        .await;
+        admissions.into_iter().map(Outcome::from).collect()
     }
 }
 

@@ -14,7 +14,7 @@ use futures::{
     future::LocalBoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use tiercert_api::Command;
+use tiercert_api::{Command, Outcome};
 use tiercert_client::Failure;
 use tiercert_protocol::{
     Start,
@@ -275,7 +275,7 @@ impl Driver<'_> {
         let Self { node, follower, upstreams, forwards, standby, .. } = self;
         match command {
             Command::Submit { submissions, reply, .. } if forwards.len() >= MAX_FORWARD_COUNT => {
-                let _ = reply.send(vec![Err(Refusal::Overloaded); submissions.len()]);
+                let _ = reply.send(vec![Outcome::Refused(Refusal::Overloaded); submissions.len()]);
             }
             Command::Submit { submissions, client, request_body, reply } => {
                 let forward = Forward { submissions, client };
