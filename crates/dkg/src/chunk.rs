@@ -139,6 +139,13 @@ pub struct ChunkId {
     scope: Hash,
 }
 
+impl ChunkId {
+    /// Whether both are approvals of one validator, and this one has the higher sequence number.
+    pub fn replaces_approval(&self, other: &Self) -> bool {
+        [self.kind, other.kind] == [ChunkKind::Approval; 2] && self.sender == other.sender && self > other
+    }
+}
+
 impl Chunk {
     pub fn get_id(&self) -> ChunkId {
         let (kind, sender, number, scope) = match *self.0 {
@@ -162,6 +169,11 @@ impl Chunk {
             }
         };
         ChunkId { kind, sender, number, scope }
+    }
+
+    pub fn is_attestation_for_new_set(&self) -> bool {
+        let attestation = Message::Attestation { is_for_new_set: true };
+        matches!(&*self.0, Body::Signed { envelope, .. } if envelope.message == attestation)
     }
 
     pub fn get_encoded_size(&self) -> usize {

@@ -17,6 +17,7 @@ mod chunk;
 mod dealers;
 mod filter;
 mod fragments;
+mod next_set;
 mod participant;
 mod plan;
 mod progress;
@@ -37,6 +38,7 @@ pub use chunk::{
 };
 pub use filter::ChunkFilter;
 pub use fragments::FRAGMENT_BYTES;
+pub use next_set::{NextMember, NextSet};
 pub use participant::{Eligibility, Participant, ShareError};
 pub use progress::{FaultKind, Step};
 pub use roster::RosterEntry;

@@ -22,12 +22,45 @@ impl Submission {
         let submission =
             Self { approval: approved.approval.clone(), content: approved.change.to_fragments() };
         submission.check_authenticity(&ceremony.state).map_err(ChangeError)?;
-        submission.check_sequence(&ceremony.state).map_err(ChangeError)?;
+        submission.check_sequence(ceremony)?;
         Ok(submission)
     }
 
     pub fn get_approval(&self) -> &Approval {
         &self.approval
+    }
+
+    /// Whether the approval can still count, and no final block has it.
+    pub fn is_pending(&self, ceremony: &Ceremony) -> bool {
+        ceremony.state.is_needed(&Body::Approval(self.approval.clone()).into())
+    }
+
+    /// Returns whether another approval of this validator may count until this one is final. `earlier` is the node's
+    /// unfinished submission. Fails if the chain could keep that one instead.
+    pub fn check_replacement(
+        &self,
+        earlier: Option<&Self>,
+        ceremony: &Ceremony,
+    ) -> Result<bool, ChangeError> {
+        let (Approval { sequence, change_id, validator, .. }, approvals) =
+            (&self.approval, &ceremony.state.approvals);
+        let may_have_unfinalized_approval = match earlier.map(Self::get_approval) {
+            None => false,
+            // The first command for this change may have replaced one with a sequence number in between.
+            Some(earlier) if earlier.change_id == *change_id => {
+                *sequence > approvals.get_min_sequence(*validator)
+            }
+            Some(earlier) if earlier.sequence < *sequence => earlier.sequence > approvals.started_sequence,
+            Some(earlier) => {
+                return Err(ChangeError(format!(
+                    "sequence is {sequence}, but this validator has approved change {} with sequence {}, which may \
+                     still count: propose the change again, with this validator as --endpoint",
+                    earlier.change_id, earlier.sequence
+                )));
+            }
+        };
+        Ok(self.is_pending(ceremony)
+            && (may_have_unfinalized_approval || approvals.find_proposal(*validator).is_some()))
     }
 
     /// Returns the chunks that the ceremony still needs.
@@ -49,7 +82,7 @@ impl Submission {
         let state = &ceremony.state;
         let has_started = state.approvals.started_sequence >= self.approval.sequence;
         self.approval.epoch != state.current.epoch
-            || self.check_sequence(state).is_err()
+            || self.check_sequence(ceremony).is_err()
             || (has_started && state.content.is_none())
     }
 
@@ -82,24 +115,24 @@ impl Submission {
         }
     }
 
-    fn check_sequence(&self, state: &ChunkFilter) -> Result<(), String> {
-        let Approval { sequence, change_id, validator, .. } = self.approval;
+    /// Fails if the approval does not count and never will, and its change has not started.
+    pub fn check_sequence(&self, ceremony: &Ceremony) -> Result<(), ChangeError> {
+        let (Approval { sequence, change_id, validator, .. }, state) =
+            (self.approval.clone(), &ceremony.state);
         let known_ids = [
             state.approvals.find_proposal(validator).map(|proposal| proposal.change_id),
             state.content.as_ref().map(|content| content.change_id),
             state.progress.as_ref().map(|progress| progress.plan.change_id),
         ];
-        if known_ids.contains(&Some(change_id))
-            || state.is_needed(&Body::Approval(self.approval.clone()).into())
-        {
+        if known_ids.contains(&Some(change_id)) || self.is_pending(ceremony) {
             Ok(())
         } else if state.is_ready() {
-            Err(format!("another change is ready, and ends epoch {}", state.current.epoch))
+            Err(ChangeError(format!("another change is ready, and ends epoch {}", state.current.epoch)))
         } else {
             let next_sequence = state.approvals.get_next_sequence(state.current.get_fault_bound());
-            Err(format!(
+            Err(ChangeError(format!(
                 "sequence is {sequence}, but the next change needs {next_sequence}: propose it again"
-            ))
+            )))
         }
     }
 }

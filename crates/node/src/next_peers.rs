@@ -7,6 +7,14 @@ use tiercert_types::{EpochInfo, PeerId, ValidatorIndex};
 /// In a larger set, a node connects to a sample of this size.
 const MAX_PEER_COUNT: usize = 40;
 
+#[derive(Clone, Default)]
+pub struct Connections {
+    /// Whether this node has reached enough of the next set.
+    pub has_reached_quorum: bool,
+    /// The peers that it dials, and is not connected to now.
+    pub unreachable_peers: Vec<PeerId>,
+}
+
 pub struct NextPeers {
     pub draft: Arc<EpochInfo>,
     /// Empty if the draft does not list this node.
@@ -40,12 +48,11 @@ impl NextPeers {
         Self { draft, peers, reached_peers: HashSet::new(), required_count }
     }
 
-    /// Returns whether this node has reached enough of the next set.
-    pub fn poll_connections(&mut self, is_connected: impl Fn(PeerId) -> bool) -> bool {
-        if self.reached_peers.len() < self.required_count {
-            self.reached_peers.extend(self.peers.iter().filter(|&&peer| is_connected(peer)));
-        }
-        self.reached_peers.len() >= self.required_count
+    pub fn poll_connections(&mut self, is_connected: impl Fn(PeerId) -> bool) -> Connections {
+        let (connected_peers, unreachable_peers): (Vec<_>, _) =
+            self.peers.iter().partition(|&&peer| is_connected(peer));
+        self.reached_peers.extend(connected_peers);
+        Connections { has_reached_quorum: self.reached_peers.len() >= self.required_count, unreachable_peers }
     }
 }
 

@@ -177,10 +177,9 @@ impl PeerService {
             self.admit_peers();
             self.apply_persistent_peers();
         }
-        if let Some(next) = &mut self.next
-            && next.poll_connections(|peer| self.network.get_peer_versions(peer).is_some())
-        {
-            epochs.ceremony.confirm_connections(&next.draft);
+        if let Some(next) = &mut self.next {
+            let connections = next.poll_connections(|peer| self.network.get_peer_versions(peer).is_some());
+            epochs.ceremony.set_connections(&next.draft, connections);
         }
         let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;
         self.is_next_epoch_reported = true;

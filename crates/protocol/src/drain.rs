@@ -4,10 +4,13 @@
 //! Releasing --no role or turn left--> Trial --normal rate--> Finishing --own transactions saved--> Drained
 //! ```
 //!
+//! A result holds only for the moment of its trial, so a repeated command returns from `Drained` to `Trial`.
+//!
 //! From the trial on, the validator is [silent](crate::silence) without a pause. So if several validators drain at
 //! overlapping times, the trial that began last has run without all of them. Withholding a vote is always safe, and
 //! sending it later is no different from a delay in the network.
 
+mod next_quorum;
 mod objections;
 mod trial_quorum;
 
@@ -16,16 +19,18 @@ use std::collections::{BTreeSet, VecDeque};
 use rand::seq::IteratorRandom;
 use tiercert_consensus::VotePermit;
 use tiercert_types::{
-    Bitmap, DrainError, DrainState, Health, Height, NotReadyReason, Statement, ValidatorIndex, View,
+    DrainError, DrainState, Health, Height, NotReadyReason, Statement, ValidatorIndex, View,
 };
 
-use self::{objections::Objections, trial_quorum::TrialQuorum};
+use self::{next_quorum::NextQuorum, objections::Objections, trial_quorum::TrialQuorum};
 use crate::{
     agreement::Permit,
     chain::Chain,
     execution::count_overdue_results,
+    interface::CeremonyUpdate,
     message::{Message, Progress},
     overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
+    recovery::Surveys,
     shutdown::RoleRelease,
     timeouts::Timeouts,
 };
@@ -83,8 +88,7 @@ pub struct ServiceStatus<'a> {
     pub ready_until_us: u64,
     /// Whether a transaction of this validator's clients is neither final nor expired.
     pub has_pending_transactions: bool,
-    /// The validators that have lately signed in a survey that they can vote.
-    pub voters: &'a Bitmap,
+    pub surveys: &'a Surveys,
 }
 
 #[derive(Default)]
@@ -105,6 +109,10 @@ pub struct Drain {
     /// To the trials of peers.
     objections: Objections,
     quorum: TrialQuorum,
+    /// Present while a change runs.
+    next_quorum: Option<NextQuorum>,
+    /// Whether the present trial began in [`Phase::Drained`]. Clients then stay refused.
+    is_repeated: bool,
 }
 
 /// The time between two blocks of a healthy chain. A view takes three hops, which may exceed a short interval.
@@ -138,15 +146,31 @@ fn is_needed(permit: &Permit, chain: &Chain) -> bool {
 }
 
 impl Drain {
-    /// Has no effect on a validator that is draining or drained.
-    pub fn start(&mut self, chain: &Chain) {
-        if self.phase.is_none() {
-            tracing::info!("draining: the validator releases its roles, and then withholds its votes");
-            let last_view = chain.get_view() + MAX_RELEASE_VIEW_COUNT;
-            self.phase = Some(Phase::Releasing { roles: RoleRelease::default(), last_view });
-            (self.error, self.quorum) = Default::default();
-            self.informed_peers.clear();
-        }
+    /// Has no effect on a validator that is draining. A drained one stays silent, and runs a new trial.
+    pub fn start(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        let first_phase = match self.phase {
+            None => {
+                tracing::info!("draining: the validator releases its roles, and then withholds its votes");
+                let last_view = chain.get_view() + MAX_RELEASE_VIEW_COUNT;
+                Phase::Releasing { roles: RoleRelease::default(), last_view }
+            }
+            Some(Phase::Drained) => {
+                tracing::info!("the drained validator repeats its trial");
+                Phase::Trial {
+                    started_at_us: context.now.monotonic_us,
+                    first_height: chain.get_saved_height(),
+                }
+            }
+            Some(_) => return,
+        };
+        self.is_repeated = self.phase.replace(first_phase).is_some();
+        (self.error, self.quorum) = Default::default();
+        self.informed_peers.clear();
+        outbox.timers.start(0);
+    }
+
+    pub fn record_ceremony(&mut self, update: &CeremonyUpdate) {
+        self.next_quorum = NextQuorum::from_update(update);
     }
 
     /// Ends a drain in any phase. [`Self::take_permit`] then yields what was withheld.
@@ -217,7 +241,9 @@ impl Drain {
     pub fn update_health(&self, health: &mut Health) {
         health.drain = self.get_state();
         health.is_voting &= self.phase.is_none();
-        if matches!(self.phase, Some(Phase::Finishing { .. } | Phase::Drained)) {
+        if self.phase.is_some_and(|phase| {
+            self.is_repeated || matches!(phase, Phase::Finishing { .. } | Phase::Drained)
+        }) {
             health.not_ready_reason = Some(NotReadyReason::Drained);
         }
     }
@@ -266,10 +292,11 @@ impl Drain {
             && let Some(proof) = chain.get_tree().get_prepare_proof(view)
         {
             let signers = &proof.aggregate.signers;
-            self.quorum.record_signers(signers);
+            self.quorum.record_signers(signers, now_us);
             // In a large set, a peer that gets no surveys may send this validator no message either.
-            let is_unlisted =
-                |signer: &_| !service.voters.contains(*signer) && !self.informed_peers.contains(signer);
+            let is_unlisted = |signer: &_| {
+                !service.surveys.get_voters().contains(*signer) && !self.informed_peers.contains(signer)
+            };
             let unlisted = signers.iter_validators().filter(is_unlisted);
             for signer in unlisted.sample(&mut context.create_rng(0), MAX_UNLISTED_COUNT) {
                 self.inform_peer(signer, outbox);
@@ -280,7 +307,7 @@ impl Drain {
         let Some(phase) = self.phase else {
             return self.objections.poll(service.ready_until_us, context.timeouts.survey_period_us, outbox);
         };
-        if matches!(phase, Phase::Trial { .. } | Phase::Finishing { .. }) {
+        if !matches!(phase, Phase::Releasing { .. }) {
             self.pull_certificates(chain, context, outbox);
         }
         match self.advance_phase(phase, service, chain, context, outbox) {
@@ -297,7 +324,8 @@ impl Drain {
         }
     }
 
-    /// Nobody sends certificates to an inactive region. The usual pulls would begin only when the trial has failed.
+    /// Nobody sends certificates to an inactive region. The usual pulls would begin only when the trial has failed,
+    /// and a drained validator needs recent certificates for a repeated one.
     fn pull_certificates(&mut self, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         if !is_region_inactive(context.config.region, context) || !outbox.timers.poll(self.pull_at_us) {
             return;
@@ -371,6 +399,18 @@ impl Drain {
                     return Err(DrainError::LowRate { block_count, min_count });
                 }
                 self.quorum.check_signers(context.config.threshold)?;
+                if let Some(next_quorum) = &self.next_quorum {
+                    // The first proofs of the trial can hold votes that a peer cast before its own trial began.
+                    let is_voting = |peer| {
+                        self.quorum.has_signed_since(peer, started_at_us + duration_us / 2)
+                            || service.surveys.get_signed_time_us(peer, context) > Some(started_at_us)
+                    };
+                    next_quorum.check_attesters(
+                        context.config.index,
+                        first_height + block_count / 2,
+                        is_voting,
+                    )?;
+                }
                 Phase::Finishing { last_height: chain.get_preliminary_height() }
             }
             Phase::Finishing { .. } if service.has_pending_transactions => {

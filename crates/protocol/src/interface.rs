@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use tiercert_dkg::{Chunk, ChunkBatch, ChunkFilter};
 use tiercert_types::{
     Aggregate, Block, ClientId, DurableState, Epoch, EpochInfo, EpochStart, ExecutionVote, FullCertificate,
-    Hash, Height, Record, SavedCertificate, TransactionIndex, ValidatorIndex,
+    Hash, Height, PeerId, Record, SavedCertificate, TransactionIndex, ValidatorIndex,
 };
 
 use crate::{
@@ -67,6 +67,8 @@ pub struct CeremonyUpdate {
     pub filter: ChunkFilter,
     /// All chunks of this node that the ceremony needs.
     pub own_chunks: Vec<Chunk>,
+    /// The members of the next set that this node dials, and is not connected to.
+    pub unreachable_peers: Vec<PeerId>,
 }
 
 impl std::fmt::Debug for CeremonyUpdate {

@@ -216,7 +216,7 @@ impl Validator {
                 self.settled_at = settled_at;
             }
             Input::Shutdown => self.shutdown = Some(Shutdown::new(&self.chain, &self.context)),
-            Input::Drain => self.drain.start(&self.chain),
+            Input::Drain => self.drain.start(&self.chain, &self.context, &mut self.outbox),
             Input::UndoDrain => self.drain.resume_voting(DrainError::Cancelled, &mut self.outbox),
             Input::NextEpoch(next) if next.get_info().epoch == self.config.epoch + 1 => {
                 self.chain.next_epoch = Some(next)
@@ -227,6 +227,7 @@ impl Validator {
             }
             Input::Evict(id) => self.transactions.evict_transaction(&id),
             Input::Ceremony(update) if update.filter.get_epoch() == self.config.epoch => {
+                self.drain.record_ceremony(&update);
                 self.system_data.handle_update(*update, &self.chain)
             }
             Input::NextEpoch(_) | Input::Ceremony(_) => {}
@@ -777,7 +778,7 @@ impl Validator {
         let service = ServiceStatus {
             ready_until_us: self.readiness.get_ready_until_us(),
             has_pending_transactions: self.transactions.get_count() > 0,
-            voters: self.surveys.get_voters(),
+            surveys: &self.surveys,
         };
         self.drain.poll(service, &self.chain, &self.context, &mut self.outbox);
         self.health = Health { vote_log, ..self.readiness.get_health().clone() };

@@ -37,6 +37,18 @@ pub enum DrainError {
         "without the validator, the quorum needed validator {peer}, which reported that no survey reaches it"
     )]
     UnreliablePeer { peer: ValidatorIndex },
+    #[error(
+        "a running change has this validator's attestation, and could begin the next epoch with {running_count} running \
+         validators, where finality needs {threshold}: start the stopped ones, or finish or replace the change"
+    )]
+    NextQuorumAtRisk { running_count: usize, threshold: usize },
+    #[error(
+        "a running change has this follower's attestation, and could begin an epoch that needs its votes: finish or \
+         replace the change"
+    )]
+    AttestedFollower,
+    #[error("the node has not evaluated the changes in its stored blocks yet: repeat the command")]
+    CeremonyReplay,
     #[error("the drain was cancelled")]
     Cancelled,
     #[error("the validator set changed during the trial")]

@@ -9,7 +9,7 @@ use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_types::{Block, Epoch, EpochInfo, Header, Health, NotReadyReason, VoteLogState};
 use tokio::sync::oneshot;
 
-use crate::control::Response;
+use crate::{control::Response, next_peers::Connections};
 
 /// The thread reads older blocks from the log.
 const MAX_BLOCK_COUNT: usize = 8;
@@ -44,8 +44,12 @@ pub struct State {
     pub next_epoch: Option<NextEpoch>,
     /// The next epoch of the running change, without its new threshold keys.
     pub draft: Option<Arc<EpochInfo>>,
-    /// Whether the event loop has connected to enough members of `draft`.
-    pub has_connections: bool,
+    /// Those of the event loop to the members of `draft`.
+    pub connections: Connections,
+    /// Whether this node's attestation for the set of `draft` is final, or was part of an update.
+    pub has_attested: bool,
+    /// Whether the thread has reached the newest stored block since the start of the process.
+    pub has_replayed: bool,
     /// The thread has stored every share that it can derive, up to this epoch.
     pub derived_epoch: Option<Epoch>,
     /// Whether the thread waits for a repair.

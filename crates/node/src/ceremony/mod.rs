@@ -1,5 +1,6 @@
 //! The `ceremony` thread: it evaluates the changes of the validator set in the final blocks, and takes part in them.
 
+mod approvals;
 mod blocks;
 mod epochs;
 mod files;
@@ -12,7 +13,7 @@ use anyhow::Result;
 use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::ApprovedChange;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
-use tiercert_types::{Block, Epoch, EpochInfo};
+use tiercert_types::{Block, DrainError, Epoch, EpochInfo};
 use tokio::sync::oneshot;
 
 pub use self::{
@@ -23,7 +24,7 @@ pub use self::{
     runner::Resources,
 };
 use self::{mailbox::Mailbox, runner::run_ceremonies};
-use crate::{control::Response, threads::spawn_thread};
+use crate::{control::Response, next_peers::Connections, threads::spawn_thread};
 
 /// A dealing takes seconds of CPU time, and must not delay a vote on a busy machine.
 const NICE_INCREMENT: i32 = 5;
@@ -53,7 +54,7 @@ impl CeremonyThread {
         self.mailbox.push_block(block, condition);
     }
 
-    /// `reply` follows once the approval is stored.
+    /// `reply` follows once the approval is stored, and for a replacement once it is final.
     pub fn submit_approval(&self, approved: Box<ApprovedChange>, reply: oneshot::Sender<Response>) {
         if let Some((_, reply)) = self.mailbox.modify_state(|state| state.approval.replace((approved, reply)))
         {
@@ -81,10 +82,33 @@ impl CeremonyThread {
         self.mailbox.state.lock().draft.clone().filter(|draft| draft.epoch == current + 1)
     }
 
-    /// Lets this node attest for the set of `draft`, unless another change has replaced that.
-    pub fn confirm_connections(&self, draft: &Arc<EpochInfo>) {
+    /// Takes the connections to the set of `draft`, unless another change has replaced that.
+    pub fn set_connections(&self, draft: &Arc<EpochInfo>, connections: Connections) {
         let mut state = self.mailbox.state.lock();
-        state.has_connections |= state.draft.as_ref().is_some_and(|latest| Arc::ptr_eq(latest, draft));
+        if state.draft.as_ref().is_some_and(|latest| Arc::ptr_eq(latest, draft)) {
+            state.connections = connections;
+        }
+    }
+
+    /// Fails until this process knows whether an earlier one has attested. A thread that fails derives no share, so the
+    /// next set lacks this node with or without a stop.
+    pub fn check_replay(&self) -> Result<(), DrainError> {
+        let state = self.mailbox.state.lock();
+        match state.has_replayed || state.is_failing || self.files.secrets.read().is_none() {
+            true => Ok(()),
+            false => Err(DrainError::CeremonyReplay),
+        }
+    }
+
+    /// Fails if a running change counts on this follower, which can run no trial. After a success, the caller must send
+    /// no chunk of a later update.
+    #[expect(dead_code)]
+    pub fn check_follower_stop(&self) -> Result<(), DrainError> {
+        self.check_replay()?;
+        match self.mailbox.state.lock().has_attested {
+            true => Err(DrainError::AttestedFollower),
+            false => Ok(()),
+        }
     }
 
     /// Returns `None` on a follower without keys, and once the keys are erased.

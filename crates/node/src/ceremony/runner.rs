@@ -5,21 +5,20 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tiercert_api::Ledger;
-use tiercert_dkg::{
-    ApprovedChange, Ceremony, Checkpoint, Eligibility, Participant, ShareError, Step, Submission,
-};
+use tiercert_dkg::{Ceremony, Checkpoint, Chunk, Eligibility, Participant, ShareError, Step};
 use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_storage::Reader;
 use tiercert_types::{ApplicationState, Commitments, Epoch, EpochInfo, Genesis, Hash, Header, Height};
 
 use super::{
+    approvals::OwnApproval,
     blocks::attach_stored_blocks,
     epochs::{find_dealing_epoch, read_epoch},
     files::CeremonyFiles,
     mailbox::{Mailbox, NodeCondition},
 };
-use crate::control::Reply;
+use crate::next_peers::Connections;
 
 /// A start replays at most this many blocks, unless a change is in progress.
 const CHECKPOINT_BLOCK_COUNT: u64 = 256;
@@ -124,9 +123,7 @@ struct Runner<'a> {
     participant: Option<Participant>,
     /// An earlier epoch lists this node's vote key, and this one does not.
     has_left: bool,
-    /// The approval of an earlier process. It is submitted after the replay.
-    stored_approval: Option<ApprovedChange>,
-    submission: Option<Submission>,
+    approval: OwnApproval,
     stored_checkpoint_height: Height,
     /// Spreads the writes of the nodes on one disk.
     checkpoint_phase: u64,
@@ -152,8 +149,7 @@ impl<'a> Runner<'a> {
                 .get_vote_secret()
                 .map(|secret| Participant::new(secret, files.read_share(&info))),
             has_left: resources.has_left_before(&info),
-            stored_approval: files.read_approval()?,
-            submission: None,
+            approval: OwnApproval::read_file(files, &resources.genesis)?,
             stored_checkpoint_height: checkpoint.next_height,
             checkpoint_phase: rand::random_range(0..CHECKPOINT_BLOCK_COUNT),
             ceremony: attach_stored_blocks(
@@ -171,14 +167,6 @@ impl<'a> Runner<'a> {
         let (mailbox, reader, epoch) =
             (self.mailbox, &self.resources.reader, self.ceremony.get_current_epoch().epoch);
         while self.ceremony.get_ready_height().is_none() || reader.get_epoch() <= epoch {
-            let approval = mailbox.state.lock().approval.take();
-            if let Some((approved, reply)) = approval {
-                let _ = reply.send(
-                    self.submit_approval(&approved)
-                        .map(|()| Reply::Done)
-                        .map_err(|error| format!("{error:#}")),
-                );
-            }
             // All blocks of an ended epoch are stored.
             let has_ended = reader.get_epoch() > epoch;
             // The retry starts from the stored checkpoint, which the `pruning` thread replaces if it is lost.
@@ -201,6 +189,7 @@ impl<'a> Runner<'a> {
                 _ if has_ended => break,
                 Some(_) => thread::sleep(POLL_INTERVAL),
                 None => {
+                    self.update_approval();
                     self.publish_state()?;
                     self.wait_for_input();
                 }
@@ -242,11 +231,15 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn submit_approval(&mut self, approved: &ApprovedChange) -> Result<()> {
-        let submission = Submission::new(approved, &self.ceremony)?;
-        self.resources.files.write_approval(approved)?;
-        (self.submission, self.stored_approval, self.needs_update) = (Some(submission), None, true);
-        Ok(())
+    /// Follows the newest block, so that a command is compared with every final approval.
+    fn update_approval(&mut self) {
+        self.approval.update_submission(&self.ceremony);
+        let command = self.mailbox.state.lock().approval.take();
+        // The operator of a command that has ended was told of its failure.
+        if let Some((approved, reply)) = command.filter(|(_, reply)| !reply.is_closed()) {
+            self.approval.submit_approval(&approved, reply, &self.ceremony, &self.resources.files);
+            self.needs_update = true;
+        }
     }
 
     fn apply_block(&mut self, header: &Header, system_data: &[u8]) -> Result<()> {
@@ -311,27 +304,27 @@ impl<'a> Runner<'a> {
                 }
             }
         }
-        let (ceremony, status) = (&self.ceremony, self.ceremony.get_status());
+        let (ceremony, mut status) = (&self.ceremony, self.ceremony.get_status());
+        status.next_sequence = status.next_sequence.max(self.approval.get_next_sequence());
         self.resources.ledger.set_change_status(&status);
         let (draft_id, draft) = ceremony.get_draft().unzip();
         if std::mem::replace(&mut self.draft_id, draft_id) != draft_id {
             let draft = draft.cloned().map(Arc::new);
-            self.mailbox.modify_state(|state| (state.draft, state.has_connections) = (draft, false));
+            self.mailbox.modify_state(|state| {
+                (state.draft, state.connections, state.has_attested) = (draft, Connections::default(), false)
+            });
         }
         if let Some(change) = &status.change
             && self.logged_step.replace((change.sequence, change.step)) != self.logged_step
         {
             tracing::info!(sequence = change.sequence, step = ?change.step, failure = change.failure, "the validator set is changing");
         }
-        if let Some(approved) = self.stored_approval.take() {
-            self.submission = Submission::new(&approved, ceremony).ok();
-        }
-        self.submission.take_if(|submission| submission.is_finished(ceremony));
         if !std::mem::take(&mut self.needs_update) && status.change.is_none() {
             return Ok(());
         }
-        let mut own_chunks =
-            self.submission.as_ref().map_or(Vec::new(), |submission| submission.collect_chunks(ceremony));
+        let mut own_chunks = self.approval.collect_chunks(ceremony);
+        let Connections { has_reached_quorum, unreachable_peers } =
+            self.mailbox.state.lock().connections.clone();
         let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
             // The next set certifies no result without t applications. A change does not harm that of a present member.
@@ -339,17 +332,25 @@ impl<'a> Runner<'a> {
             let is_executing = application.is_none_or(|status| status.state == ApplicationState::Ready)
                 || self.resources.files.find_share_keys(ceremony.get_current_epoch()).is_some();
             let has_history = is_executing && self.resources.reader.get_damaged_ranges().is_empty();
-            let has_connections = self.mailbox.state.lock().has_connections;
             let eligibility = Eligibility {
                 has_history,
                 has_current_log,
-                has_connections,
+                has_connections: has_reached_quorum,
                 protocol_versions: SUPPORTED_PROTOCOL_VERSIONS,
             };
             own_chunks.extend(participant.collect_chunks(ceremony, &eligibility)?);
         }
-        let update = Box::new(CeremonyUpdate { filter: ceremony.get_filter().clone(), own_chunks });
-        let _outdated = self.mailbox.state.lock().update.replace(update);
+        let (filter, vote_key) = (ceremony.get_filter().clone(), self.resources.files.vote_key);
+        let own_member = (filter.find_next_set().into_iter().flat_map(|next_set| next_set.members))
+            .find(|member| Some(member.vote_key) == vote_key);
+        let is_attesting = own_chunks.iter().any(Chunk::is_attestation_for_new_set);
+        let update = Box::new(CeremonyUpdate { filter, own_chunks, unreachable_peers });
+        let _outdated = self.mailbox.modify_state(|state| {
+            state.has_attested =
+                own_member.is_some_and(|member| member.has_attested || is_attesting || state.has_attested);
+            state.has_replayed = true;
+            state.update.replace(update)
+        });
         self.mailbox.waker.wake_by_ref();
         Ok(())
     }

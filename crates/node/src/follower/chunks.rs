@@ -23,7 +23,7 @@ pub struct ChunkSender {
 impl ChunkSender {
     pub fn select_batches(
         &mut self,
-        CeremonyUpdate { filter, mut own_chunks }: CeremonyUpdate,
+        CeremonyUpdate { filter, mut own_chunks, .. }: CeremonyUpdate,
     ) -> Vec<ChunkBatch> {
         let previous_ids =
             std::mem::replace(&mut self.sent_ids, own_chunks.iter().map(Chunk::get_id).collect());

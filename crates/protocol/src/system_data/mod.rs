@@ -101,7 +101,11 @@ impl SystemData {
         }
     }
 
-    pub fn handle_update(&mut self, CeremonyUpdate { filter, own_chunks }: CeremonyUpdate, chain: &Chain) {
+    pub fn handle_update(
+        &mut self,
+        CeremonyUpdate { filter, own_chunks, .. }: CeremonyUpdate,
+        chain: &Chain,
+    ) {
         own_chunks.into_iter().for_each(|chunk| self.insert_chunk(chunk, Duty::Send, chain));
         self.retain_entries(|entry| filter.is_needed(&entry.chunk));
         self.final_ids.retain(|(height, _)| *height > filter.get_height());
@@ -242,8 +246,12 @@ impl SystemData {
     }
 
     fn insert_chunk(&mut self, chunk: Chunk, duty: Duty, chain: &Chain) {
-        let received_view = chain.get_view();
-        let entry = self.entries.entry(chunk.get_id()).or_insert_with(|| {
+        let (id, received_view) = (chunk.get_id(), chain.get_view());
+        if id.kind == ChunkKind::Approval && !self.entries.contains_key(&id) {
+            // Alone in a block, the replaced one could start its change.
+            self.retain_entries(|entry| !id.replaces_approval(&entry.chunk.get_id()));
+        }
+        let entry = self.entries.entry(id).or_insert_with(|| {
             self.entry_bytes += chunk.get_encoded_size();
             Entry { chunk, attempt: None, offered_view: None, received_view }
         });

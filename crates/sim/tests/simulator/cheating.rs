@@ -88,7 +88,8 @@ impl Run {
                     self.simulation.inject_input(upstream, Input::RelayedChunks { client, batch });
                 }
             } else {
-                let update = CeremonyUpdate { filter: filter.clone(), own_chunks };
+                let update =
+                    CeremonyUpdate { filter: filter.clone(), own_chunks, unreachable_peers: Vec::new() };
                 self.simulation.inject_input(process, Input::Ceremony(Box::new(update)));
             }
         }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use rand::RngExt;
 use tiercert_protocol::{Message, SurveyStep};
 use tiercert_sim::{Config, MILLISECOND, SECOND, Violation};
-use tiercert_types::{DrainError, DrainState, Level, Parameters, get_fault_bound};
+use tiercert_types::{DrainError, DrainState, Level, NotReadyReason, Parameters, get_fault_bound};
 
 use crate::{
     drain_operator::Operator,
@@ -160,6 +160,35 @@ fn drained_validator_stays_silent_during_a_halt_which_an_undo_ends() {
         trial.record_figure("until ready (ms)", resume_us / MILLISECOND, 10_000);
         Ok(())
     });
+}
+
+#[test]
+fn repeated_drain_runs_a_new_trial_whose_failure_ends_a_halt() {
+    for validator_count in [4, 7] {
+        run_trials(2, |trial| {
+            let mut operator = start_operator(validator_count, trial)?;
+            let processes = trial.select(0..validator_count, get_fault_bound(validator_count) + 1);
+            let (drained, crashed) = (processes[0], &processes[1..]);
+            assert_eq!(operator.drain_validator(drained)?, Ok(()));
+            operator.run_for(30 * SECOND)?;
+            operator.simulation.start_drain(drained);
+            operator.run_for(10 * SECOND)?;
+            let health = operator.simulation.get_validator(drained).unwrap().get_health();
+            assert_eq!(
+                (health.drain, health.not_ready_reason),
+                (Some(DrainState::Draining), Some(NotReadyReason::Drained))
+            );
+            assert_eq!(operator.wait_for_results(&[drained])?, [Ok(())]);
+
+            crashed.iter().for_each(|&process| operator.simulation.crash(process));
+            operator.run_for(15 * SECOND)?;
+            assert_eq!(operator.drain_validator(drained)?, Err(DrainError::NoRecentBlock));
+            let running = list_others(&operator.simulation, crashed);
+            let resume_us = wait_until_ready(&mut operator.simulation, &running, 30 * SECOND)?;
+            trial.record_figure("until ready (ms)", resume_us / MILLISECOND, 10_000);
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod delay_changes;
 mod disk_sequence;
 mod dissemination;
 mod drain;
+mod drain_changes;
 mod drain_links;
 mod drain_operator;
 mod epochs;

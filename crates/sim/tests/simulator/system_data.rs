@@ -72,11 +72,18 @@ impl Run {
                     );
                 }
             } else if index % 2 == 1 {
-                delayed_updates.push((index, CeremonyUpdate { filter: filter.clone(), own_chunks }));
+                delayed_updates.push((
+                    index,
+                    CeremonyUpdate { filter: filter.clone(), own_chunks, unreachable_peers: Vec::new() },
+                ));
             } else {
                 simulation.inject_input(
                     index,
-                    Input::Ceremony(Box::new(CeremonyUpdate { filter: filter.clone(), own_chunks })),
+                    Input::Ceremony(Box::new(CeremonyUpdate {
+                        filter: filter.clone(),
+                        own_chunks,
+                        unreachable_peers: Vec::new(),
+                    })),
                 );
             }
         }

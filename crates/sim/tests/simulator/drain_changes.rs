@@ -1,0 +1,75 @@
+//! Draining validators while a change waits for an attestation.
+
+use tiercert_dkg::{Step, testing::Cluster};
+use tiercert_protocol::{CeremonyUpdate, Input};
+use tiercert_sim::{Config, Violation};
+use tiercert_types::DrainError;
+
+use crate::{drain_operator::Operator, support::*};
+
+/// Above every height that these simulations reach.
+const CURRENT_HEIGHT: usize = 1000;
+const AT_RISK: Result<(), DrainError> = Err(DrainError::NextQuorumAtRisk { running_count: 4, threshold: 5 });
+
+/// Seven validators change to 0 to 3 and the joiners 7 and 8, so t stays 5. The ceremony is at `height` or just after
+/// the attestations, which `offline_nodes` omit.
+fn start_operator(
+    offline_nodes: &[usize],
+    unreachable_nodes: &[usize],
+    height: usize,
+) -> Result<Operator, Violation> {
+    let mut cluster = Cluster::new(7, 1, 9);
+    let change = cluster.create_change([0, 1, 2, 3, 7, 8]);
+    offline_nodes.iter().for_each(|&node| cluster.nodes[node].is_online = false);
+    cluster.start_change(&change);
+    cluster.run_until(Step::Attest);
+    cluster.run_blocks(1);
+    (cluster.blocks.len()..height).for_each(|_| cluster.append_chunks(&[]));
+    assert_eq!(cluster.get_change_status().waiting_for.len(), offline_nodes.len());
+    let filter = cluster.ceremony.get_filter();
+    let members = filter.find_next_set().unwrap().members;
+    let unreachable_peers = Vec::from_iter(unreachable_nodes.iter().map(|&node| {
+        members.iter().find(|member| member.vote_key == cluster.nodes[node].entry.vote_key).unwrap().peer_id
+    }));
+    let mut simulation = start_cluster(Config::new(7))?;
+    for process in 0..7 {
+        let unreachable_peers = unreachable_peers.clone();
+        let update = CeremonyUpdate { filter: filter.clone(), own_chunks: Vec::new(), unreachable_peers };
+        simulation.inject_input(process, Input::Ceremony(Box::new(update)));
+    }
+    Ok(Operator::new(simulation))
+}
+
+#[test]
+fn stalled_change_permits_the_drains_that_leave_its_set_a_quorum() -> TestResult {
+    let mut operator = start_operator(&[8], &[8], CURRENT_HEIGHT)?;
+    assert_eq!(operator.drain_validator(0)?, Ok(()));
+    assert_eq!(operator.drain_validator(1)?, AT_RISK);
+    // The next set does not list it.
+    assert_eq!(operator.drain_validator(6)?, Ok(()));
+    Ok(())
+}
+
+#[test]
+fn simultaneous_drains_leave_the_next_set_a_quorum() -> TestResult {
+    let mut operator = start_operator(&[8], &[8], CURRENT_HEIGHT)?;
+    [0, 1].into_iter().for_each(|process| operator.simulation.start_drain(process));
+    assert!(operator.wait_for_results(&[0, 1])?.contains(&AT_RISK));
+    Ok(())
+}
+
+#[test]
+fn joiner_that_stopped_after_its_attestation_counts_as_absent() -> TestResult {
+    let mut operator = start_operator(&[3], &[7], CURRENT_HEIGHT)?;
+    assert_eq!(operator.drain_validator(0)?, AT_RISK);
+    // The change waits for this validator, which attests only after its maintenance.
+    assert_eq!(operator.drain_validator(3)?, Ok(()));
+    Ok(())
+}
+
+#[test]
+fn ceremony_that_lags_counts_every_member_as_an_attester() -> TestResult {
+    let mut operator = start_operator(&[3], &[7], 0)?;
+    assert_eq!(operator.drain_validator(3)?, AT_RISK);
+    Ok(())
+}
