@@ -4,7 +4,7 @@ import { check, encodeInteger, normalizeHex } from "./encoding.js";
 import { type Endpoint, type FetchOptions, getErrorCode } from "./http.js";
 import type { Reader } from "./reader.js";
 import { checkExecution, checkResult, SUCCESS_CODE } from "./result.js";
-import type { Level, Query, QueryResponse, ResultProof } from "./types.js";
+import type { ExecutionProof, Level, Query, QueryResponse, ResultProof } from "./types.js";
 
 /** The application chooses the size of a result's data and events, and of a query's value. */
 const MAX_APPLICATION_RESPONSE_BYTES = 1 << 20;
@@ -26,8 +26,7 @@ export class ApplicationReader {
         `/v1/transactions/${id}/result?level=${level}&wait=true&timeout_ms=${this.reader.timing.waitTimeoutMs}`,
       );
     });
-    await this.reader.checkFinality(this.endpoint, proof?.execution?.finality, level, this.signal);
-    return checkResult(proof, id);
+    return checkResult({ ...proof, execution: await this.#certifyExecution(proof?.execution, level) }, id);
   }
 
   async fetchQueryResponse(query: Query): Promise<QueryResponse> {
@@ -44,7 +43,6 @@ export class ApplicationReader {
         `expected app_height ${Number(expected)}, received app_height ${app_height}`,
       );
     }
-    if (execution) await this.reader.checkFinality(this.endpoint, execution.finality, "full", this.signal);
     return {
       ...{ code, app_height, log: String(response.log) },
       key: normalizeHex("key", response.key),
@@ -54,8 +52,14 @@ export class ApplicationReader {
         key: normalizeHex("proof_ops.key", operation?.key),
         data: normalizeHex("proof_ops.data", operation.data),
       })),
-      ...(execution && { execution: checkExecution(execution) }),
+      ...(execution && { execution: checkExecution(await this.#certifyExecution(execution, "full")) }),
     };
+  }
+
+  /** Verifies the finality object, and nothing else of `execution`. */
+  async #certifyExecution(execution: ExecutionProof, level: Level): Promise<ExecutionProof> {
+    const finality = await this.reader.checkFinality(this.endpoint, execution?.finality, level, this.signal);
+    return { ...execution, finality };
   }
 
   #fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {

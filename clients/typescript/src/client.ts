@@ -45,7 +45,12 @@ export class Client {
   readonly verifier: Verifier;
   readonly #reader: Reader;
 
-  /** Credentials in a URL are sent as basic authentication, and appear in no result or error. */
+  /**
+   * Throws unless `genesis` matches its `chain_id`. With a compact one, the first proof of level preliminary or saved in
+   * epoch 0 downloads the complete genesis, which authenticates the vote keys.
+   *
+   * Credentials in a URL are sent as basic authentication, and appear in no result or error.
+   */
   constructor(genesis: Genesis, endpoints: string[], options: ClientOptions = {}) {
     this.#reader = new Reader(genesis, endpoints, options);
     this.verifier = this.#reader.verifier;
@@ -93,7 +98,9 @@ export class Client {
   ): Promise<Served<ResultProof>> {
     this.#checkApplication();
     const startMs = performance.now();
-    const { header } = (await this.submit(transaction, "preliminary", timeoutMs)).value.finality;
+    // Level full precedes the result too, and saves the download of the complete genesis.
+    const firstLevel = this.verifier.hasUncheckedVoteKeys ? "full" : "preliminary";
+    const { header } = (await this.submit(transaction, firstLevel, timeoutMs)).value.finality;
     const remainingMs = timeoutMs && Math.max(1, timeoutMs - (performance.now() - startMs));
     const served = await this.waitForResult(transaction, header.height, level, remainingMs);
     if (served.value.code !== SUCCESS_CODE) throw new ExecutionFailedError(served.value);
@@ -130,7 +137,7 @@ export class Client {
   }
 
   #checkApplication(): void {
-    if (this.#reader.genesis.application == null && this.verifier.genesisCoverage !== "unchecked") {
+    if (this.#reader.genesis.application == null) {
       throw new Error("the genesis has no application, so the chain has neither results nor queries");
     }
   }
@@ -138,7 +145,6 @@ export class Client {
   /**
    * Proves the outcome of a transaction of any age, by the blocks that have reached `level`. Prefer the payload to
    * the id: an id cannot be checked against an expiry, and a wrong expiry selects the wrong blocks.
-   * With a genesis that cannot be checked, the result is the proof or an `UncheckedGenesisError`.
    */
   async getOutcome(
     transaction: Transaction | { id: string; expires_at_ms: number },

@@ -4,11 +4,11 @@
 // parent, whatever the endpoints do.
 
 import { Attempt, sleep } from "./attempt.js";
-import { check, computeBlockHash, normalizeFinality, normalizeHash } from "./encoding.js";
+import { check, computeBlockHash, normalizeHash } from "./encoding.js";
 import { combineErrors, isPruned, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import type { Endpoint } from "./http.js";
 import { LagMonitor } from "./lag.js";
-import type { Reader } from "./reader.js";
+import { keepProvedParts, type Reader } from "./reader.js";
 import type { Finality, Header, Level } from "./types.js";
 
 export interface FollowOptions {
@@ -47,15 +47,19 @@ function checkSegment(
   coverage: Coverage,
   level: Level,
   firstHeight: number | undefined,
-) {
-  if (coverage === "each") reader.verifier.verifyFinalities(segment, level);
-  else reader.verifier.verifyFinality(segment.at(-1) as Finality, level);
+): Finality[] {
+  const provedLevels = reader.verifier.verifyFinalities(
+    coverage === "each" ? segment : segment.slice(-1),
+    level,
+  );
   for (const [index, { header }] of segment.entries()) {
     const parent = segment[index - 1]?.header;
     if (parent) checkParent(header, computeBlockHash(parent), "the block");
     const expected = parent ? parent.height + 1 : (firstHeight ?? header.height);
     check(header.height === expected, `expected height ${expected}, received height ${header.height}`);
   }
+  if (coverage === "last") return segment;
+  return segment.map((finality, index) => keepProvedParts(finality, provedLevels[index] as Level));
 }
 
 /** Ends only when `signal` aborts, or every endpoint has pruned the next height. */
@@ -97,8 +101,8 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         for (let segment = segments.shift(); segment; segment = segments.shift()) {
           try {
             const certified = coverage === "each" ? segment : segment.slice(-1);
-            await reader.epochLoader.loadEpochs(endpoint, certified, attempt.signal);
-            checkSegment(reader, segment, coverage, level, nextHeight);
+            await reader.epochLoader.loadKeys(endpoint, certified, level, attempt.signal);
+            segment = checkSegment(reader, segment, coverage, level, nextHeight);
           } catch (error) {
             if (coverage === "last" || segment.length === 1) throw error;
             // The objects before the invalid one are still delivered.
@@ -112,7 +116,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             nextHeight = finality.header.height + 1;
             prunedErrors.clear();
             yield {
-              value: coverage === "each" ? normalizeFinality(finality) : finality,
+              value: finality,
               endpoint: endpoint.url,
             };
             signal?.throwIfAborted();

@@ -8,16 +8,16 @@ import type { Genesis, GenesisValidator } from "./types.js";
 
 /**
  * The part of a genesis that has been checked against its `chain_id`. `compact` is the schedule and the group key, and
- * `complete` adds the vote keys. It is `unchecked` if an input of the chain id is absent.
+ * `complete` adds the vote keys.
  */
-export type GenesisCoverage = "unchecked" | "compact" | "complete";
+export type GenesisCoverage = "compact" | "complete";
 
 function hasAllKeys(validator: GenesisValidator): boolean {
   return validator.region != null && validator.transport_key != null && Boolean(validator.share_keys?.length);
 }
 
 /** The field `digest` counts only if a key is absent. */
-function computeValidatorDigest(validator: GenesisValidator): Uint8Array {
+export function computeValidatorDigest(validator: GenesisValidator): Uint8Array {
   const { region, vote_key, transport_key, share_keys, digest } = validator as Required<GenesisValidator>;
   if (!hasAllKeys(validator)) return decodeHex("digest", digest, 32);
   return sha256(
@@ -53,10 +53,14 @@ export function computeChainId(genesis: Genesis): string {
   return bytesToHex(chainId);
 }
 
-/** Checks `chain_id` if `genesis` has all of its inputs, and returns what that check covers. */
+/** Throws unless `genesis` matches its `chain_id`, and returns what that covers. No content skips the comparison. */
 export function checkChainId(genesis: Genesis): GenesisCoverage {
   const partialEntries = genesis.validators.filter((validator) => !hasAllKeys(validator));
-  if (genesis.share_width == null || partialEntries.some(({ digest }) => digest == null)) return "unchecked";
+  check(
+    genesis.share_width != null && partialEntries.every(({ digest }) => digest != null),
+    "the genesis lacks share_width, or a validator has neither a digest nor its transport_key and share_keys, so " +
+      "chain_id cannot be checked: use the validators' genesis, or the output of `tiercert compact-genesis`",
+  );
   check(
     computeChainId(genesis) === normalizeHash("chain_id", genesis.chain_id),
     "chain_id is not the digest of the genesis: only addresses and parameters may be edited",

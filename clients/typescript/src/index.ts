@@ -12,7 +12,6 @@ export {
 export type { FollowOptions } from "./follow.js";
 export { checkChainId, type GenesisCoverage } from "./genesis.js";
 export { ApiError } from "./http.js";
-export { UncheckedGenesisError } from "./outcome.js";
 export { ExecutionFailedError } from "./result.js";
 export { NeverIncludedError } from "./submit.js";
 export type * from "./types.js";

@@ -23,18 +23,6 @@ const MAX_CONCURRENT_REQUESTS = 10;
 /** The size of the bodies that are requested together. A validator refuses readers beyond 12 MiB of JSON. */
 const BATCH_BYTES = 2 << 20;
 
-/** The search found nothing, but an unchecked schedule may have selected the wrong blocks. */
-export class UncheckedGenesisError extends Error {
-  override name = "UncheckedGenesisError";
-  constructor() {
-    super(
-      "the transaction was not found, but its absence is unproved: the genesis lacks share_width, or has neither the " +
-        "share_keys nor the digest of each validator, so its schedule cannot be checked against chain_id. Use the " +
-        "validators' genesis, or the output of `tiercert compact-genesis`",
-    );
-  }
-}
-
 /** Whether a validator or its proxy is busy, `fetch` has lost a connection, or a load balancer may have chosen a validator that lags. */
 function isTransient(error: unknown): boolean {
   return (
@@ -55,8 +43,6 @@ function checkCandidate(candidate: UnverifiedBlock | undefined, blockHash: strin
 export class OutcomeSearch {
   /** The endpoint that served the last single block. */
   #servingUrl: string | undefined;
-  /** The chain id does not cover the vote keys of a compact genesis, so an absence must rest on its group key. */
-  readonly #searchLevel: Level;
 
   constructor(
     private readonly reader: Reader,
@@ -64,10 +50,7 @@ export class OutcomeSearch {
     private readonly expiresAtMs: number,
     private readonly level: Level,
     private readonly signal: AbortSignal | undefined,
-  ) {
-    const isCompact = reader.verifier.genesisCoverage === "compact";
-    this.#searchLevel = isCompact && level === "preliminary" ? "full" : level;
-  }
+  ) {}
 
   async getOutcome(): Promise<Served<Outcome>> {
     const { reader, id, level, signal } = this;
@@ -103,6 +86,11 @@ export class OutcomeSearch {
     return this.reader.getSlotTimeMs(header) > this.expiresAtMs;
   }
 
+  /** Only the wait for a higher header depends on this, so a wrong local clock changes no proof. */
+  #isRecent(header: Header): boolean {
+    return Date.now() - this.reader.getSlotTimeMs(header) < this.reader.timing.operationTimeoutMs;
+  }
+
   /** One refusal among the hundreds of requests of a search must not end it. */
   #requestWithRetries<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
@@ -118,7 +106,7 @@ export class OutcomeSearch {
 
   #getFinality(height: number): Promise<Served<Finality>> {
     return this.#requestWithRetries((endpoint, signal) =>
-      this.reader.fetchFinality(endpoint, height, this.#searchLevel, signal),
+      this.reader.fetchFinality(endpoint, height, this.level, signal),
     );
   }
 
@@ -145,13 +133,15 @@ export class OutcomeSearch {
       }
       if (this.reader.getSlotTimeMs(header) < this.expiresAtMs - MAX_BLOCK_EXPIRY_MS) break;
     }
-    if (this.reader.verifier.genesisCoverage === "unchecked") throw new UncheckedGenesisError();
     return { value: { outcome: isExpired ? "never_included" : "pending", height: newest.height }, endpoint };
   }
 
   /**
    * Returns a verified header past the expiry, or else the highest that any endpoint has. Once one endpoint has
    * answered, the others get half a request timeout to do better. A silent endpoint holds up no other.
+   *
+   * That time is for a response, and not for the download of the keys that verify it. A stale header needs fewer of those
+   * than a current one, so it wins only after every response has been verified or has failed.
    */
   async #findHighestHeader(): Promise<Served<Header>> {
     const { endpoints, timing } = this.reader;
@@ -163,15 +153,29 @@ export class OutcomeSearch {
       for (const controller of controllers) controller.abort(attempt.signal.reason);
     });
     let highest: Served<Header> | undefined;
+    let [unverifiedCount, isGraceOver] = [0, false];
+    const closeIfDecided = () => {
+      if (!highest) return;
+      const isDecided = isGraceOver && (unverifiedCount === 0 || this.#isRecent(highest.value));
+      if (isDecided || this.#isPastExpiry(highest.value)) attempt.close();
+    };
+    const endGrace = () => {
+      isGraceOver = true;
+      closeIfDecided();
+    };
     const askEndpoint = async (endpoint: Endpoint, controller: AbortController) => {
       try {
-        const { header } = await this.#fetchTip(endpoint, controller.signal);
-        if (!highest) attempt.startTimeout(timing.requestTimeoutMs / 2, "no response");
+        const tip = await this.#fetchUnverifiedTip(endpoint, controller.signal);
+        unverifiedCount++;
+        const { header } = await this.reader
+          .checkFinality(endpoint, tip, this.level, controller.signal)
+          .finally(() => unverifiedCount--);
+        if (!highest) sleep(timing.requestTimeoutMs / 2, attempt.signal).then(endGrace, () => {});
         if (header.height > (highest?.value.height ?? 0)) highest = { value: header, endpoint: endpoint.url };
-        if (this.#isPastExpiry(header)) attempt.close();
       } catch (error) {
         errors.set(endpoint, error);
       }
+      closeIfDecided();
       controller.abort();
     };
     const runWorker = async () => {
@@ -192,16 +196,14 @@ export class OutcomeSearch {
   }
 
   /** A validator without a quorum refuses `latest`, but still serves the height that its status names. */
-  async #fetchTip(endpoint: Endpoint, signal: AbortSignal): Promise<Finality> {
+  async #fetchUnverifiedTip(endpoint: Endpoint, signal: AbortSignal): Promise<Finality> {
     try {
-      return await this.reader.fetchFinality(endpoint, "latest", this.#searchLevel, signal);
+      return await this.reader.fetchUnverifiedFinality(endpoint, "latest", this.level, signal);
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
-      const height = (await endpoint.fetchJson<Status>("/v1/status", { signal }))[
-        `${this.#searchLevel}_height`
-      ];
+      const height = (await endpoint.fetchJson<Status>("/v1/status", { signal }))[`${this.level}_height`];
       if (!(Number.isSafeInteger(height) && height >= 1)) throw error;
-      return this.reader.fetchFinality(endpoint, height, this.#searchLevel, signal);
+      return this.reader.fetchUnverifiedFinality(endpoint, height, this.level, signal);
     }
   }
 

@@ -73,6 +73,11 @@ export function checkBlock({ header, transactions }: UnverifiedBlock): Block {
   return { header, ...checkBody(transactions, header) };
 }
 
+/** A caller may take a present part for a proved one, but the store votes of a compact genesis prove nothing. */
+export function keepProvedParts(finality: Finality, provedLevel: Level): Finality {
+  return normalizeFinality(provedLevel === "saved" ? finality : { ...finality, saved: undefined });
+}
+
 export class Reader {
   /** A copy, so that the caller cannot change the schedule after its check. */
   readonly genesis: Genesis;
@@ -90,7 +95,7 @@ export class Reader {
     this.timing = computeTiming(genesis, options);
     this.endpoints = new Endpoints(urls, this.timing, options.onFailover);
     this.verifier = new Verifier(genesis);
-    this.epochLoader = new EpochLoader(this.verifier);
+    this.epochLoader = new EpochLoader(this.verifier, genesis);
     raiseConnectTimeout(this.timing.connectTimeoutMs);
   }
 
@@ -104,7 +109,6 @@ export class Reader {
   }
 
   #recordSlotTime(header: Header): void {
-    if (this.verifier.genesisCoverage === "unchecked") return;
     this.#chainTimeOriginMs = Math.max(
       this.#chainTimeOriginMs,
       this.getSlotTimeMs(header) - performance.now(),
@@ -125,17 +129,17 @@ export class Reader {
     level: Level,
     signal?: AbortSignal,
   ): Promise<Finality> {
-    await this.epochLoader.loadEpochs(endpoint, [finality], signal);
+    await this.epochLoader.loadKeys(endpoint, [finality], level, signal);
     // A handover invalidates the heights beyond it, so the key has the latest epoch.
     const [cache, key] = [
       this.#verifiedFinalities,
       JSON.stringify([this.verifier.latestEpoch, level, finality]),
     ];
     if (!cache.has(key)) {
-      this.verifier.verifyFinality(finality, level);
+      const provedLevel = this.verifier.verifyFinality(finality, level);
       this.#recordSlotTime(finality.header);
       if (cache.size === MAX_CACHED_FINALITY_COUNT) cache.delete(cache.keys().next().value as string);
-      cache.set(key, normalizeFinality(finality));
+      cache.set(key, keepProvedParts(finality, provedLevel));
     }
     return structuredClone(cache.get(key) as Finality);
   }
@@ -156,11 +160,14 @@ export class Reader {
     return normalizeProof(certifiedProof);
   }
 
+  fetchUnverifiedFinality(endpoint: Endpoint, height: number | "latest", level: Level, signal?: AbortSignal) {
+    return endpoint.fetchJson<Finality>(`/v1/finality/${height}?level=${level}`, { signal });
+  }
+
   async fetchFinality(endpoint: Endpoint, height: number | "latest", level: Level, signal?: AbortSignal) {
-    const path = `/v1/finality/${height}?level=${level}`;
     const finality = await this.checkFinality(
       endpoint,
-      await endpoint.fetchJson(path, { signal }),
+      await this.fetchUnverifiedFinality(endpoint, height, level, signal),
       level,
       signal,
     );

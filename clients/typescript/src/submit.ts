@@ -3,7 +3,7 @@
 import { computeTransactionId, decodeHex, normalizeHash } from "./encoding.js";
 import { PrunedError, type Served } from "./endpoints.js";
 import { type Endpoint, getErrorCode } from "./http.js";
-import { OutcomeSearch, UncheckedGenesisError } from "./outcome.js";
+import { OutcomeSearch } from "./outcome.js";
 import type { Reader } from "./reader.js";
 import type { Finality, Level, Outcome, Transaction, TransactionProof } from "./types.js";
 
@@ -86,9 +86,7 @@ export async function submitTransaction(
       const search = new OutcomeSearch(reader, id, transaction.expires_at_ms, level, signal);
       const outcome = await search
         .getOutcomeIfExpired()
-        .catch((cause) =>
-          cause instanceof UncheckedGenesisError || cause instanceof PrunedError ? cause : undefined,
-        );
+        .catch((cause) => (cause instanceof PrunedError ? cause : undefined));
       if (!outcome) throw error;
       return outcome;
     }

@@ -1,9 +1,11 @@
 // The client's timeouts. The options hold for the default genesis, and a slower chain adds to them.
 
+import { check } from "./encoding.js";
 import type { Genesis } from "./types.js";
 
 const DEFAULT_BLOCK_INTERVAL_MS = 500;
 const DEFAULT_MAX_DELAY_MS = 150;
+const MAX_DELAY_LIMIT_MS = 10_000;
 
 export interface TimeoutOptions {
   /** The time for one endpoint to answer, and to send each further MiB. Default 4,000. */
@@ -18,7 +20,13 @@ export interface TimeoutOptions {
 
 export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
   const { requestTimeoutMs = 4000, heartbeatTimeoutMs = 2000, maxStreamLagMs = 2000 } = options;
-  const extraDelayMs = Math.max(0, (genesis.parameters?.max_delay_ms ?? 0) - DEFAULT_MAX_DELAY_MS);
+  // The chain id does not cover this parameter.
+  const maxDelayMs = genesis.parameters?.max_delay_ms ?? DEFAULT_MAX_DELAY_MS;
+  check(
+    Number.isInteger(maxDelayMs) && maxDelayMs >= 1 && maxDelayMs <= MAX_DELAY_LIMIT_MS,
+    `parameters.max_delay_ms is ${maxDelayMs}, but must be 1 to ${MAX_DELAY_LIMIT_MS}`,
+  );
+  const extraDelayMs = Math.max(0, maxDelayMs - DEFAULT_MAX_DELAY_MS);
   // TCP, TLS and the request take three round trips. A view takes at most eight one-way delays.
   const extraConnectMs = 6 * extraDelayMs;
   const extraFinalityMs =

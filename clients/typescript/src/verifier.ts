@@ -1,7 +1,7 @@
 // Offline verification. Each method returns the level that is proved, or throws a VerificationError.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, equalBytes } from "@noble/curves/utils.js";
 import {
   check,
   checkAuditPath,
@@ -71,9 +71,17 @@ function checkClaims(claims: Claim[]): void {
   throw new VerificationError(`${invalid?.name}.signature is invalid`);
 }
 
+function isAtLeast(level: Level | undefined, least: Level): level is Level {
+  return level !== undefined && LEVELS.indexOf(level) >= LEVELS.indexOf(least);
+}
+
+function listVoteKeys({ validators }: Genesis): string[] {
+  return validators.map(({ vote_key }) => bytesToHex(decodeHex("vote_key", vote_key, 96)));
+}
+
 function checkLevel(level: Level, least: Level): Level {
   check(LEVELS.includes(least), `the level must be preliminary, full or saved, not ${least}`);
-  check(LEVELS.indexOf(level) >= LEVELS.indexOf(least), `the level is ${level}, but ${least} is required`);
+  check(isAtLeast(level, least), `the level is ${level}, but ${least} is required`);
   return level;
 }
 
@@ -132,35 +140,90 @@ export class GroupVerifier {
   }
 }
 
+/** A class, so that no parsed genesis can pass for it. */
+class TrustedKeys {
+  constructor(
+    readonly chain_id: string,
+    readonly group_key: string,
+    readonly voteKeys: string[],
+  ) {}
+}
+
 /**
  * Verifies every part that is present, against the genesis and the epochs that `addEpoch` has installed. Vote keys are
  * decoded on first use, so keep the instance.
+ *
+ * Invariant: a level is returned only if it rests on a key that the chain id covers or that the caller has supplied. So
+ * a compact genesis proves only level full in epoch 0, until `checkVoteKeys` has succeeded.
  */
 export class Verifier extends GroupVerifier {
   /** The part of the genesis that has been checked against its `chain_id`. */
   readonly genesisCoverage: GenesisCoverage;
   readonly #genesisSet: ValidatorSet;
+  /** The vote keys of a compact genesis, until they are checked. */
+  #uncheckedVoteKeys: string[] | undefined;
   /** Element i is the verified handover from epoch i. */
   readonly #epochProofs: EpochProof[] = [];
   /** By epoch. The least recently used comes first. */
   readonly #decodedSets = new Map<number, ValidatorSet>();
 
-  /** Throws if `genesis` is malformed, or does not match its `chain_id`. */
-  constructor(genesis: Genesis) {
-    const { version, group_key, chain_id, threshold, validators } = genesis;
-    super(group_key, chain_id);
+  /** Throws if `genesis` is malformed, does not match its `chain_id`, or lacks an input of that digest. */
+  constructor(genesis: Genesis | TrustedKeys) {
+    super(genesis.group_key, genesis.chain_id);
+    if (genesis instanceof TrustedKeys) {
+      this.#genesisSet = new ValidatorSet(genesis.group_key, genesis.voteKeys);
+      this.genesisCoverage = "complete";
+      return;
+    }
+    const { version, group_key, threshold, validators } = genesis;
     check(version === 1, `genesis version ${version} is not supported`);
     check(
       validators?.length > 0 && validators.every((validator, index) => validator.index === index),
       "validators must not be empty, and must be in index order",
     );
-    this.#genesisSet = new ValidatorSet(
-      group_key,
-      validators.map(({ vote_key }) => vote_key),
-    );
+    const voteKeys = listVoteKeys(genesis);
+    this.#genesisSet = new ValidatorSet(group_key, voteKeys);
     const expected = this.#genesisSet.threshold;
     check(threshold === expected, `threshold is ${threshold}, expected ${expected}`);
     this.genesisCoverage = checkChainId(genesis);
+    if (this.genesisCoverage === "compact") this.#uncheckedVoteKeys = voteKeys;
+  }
+
+  /** Creates a verifier of the keys of epoch 0. As with `GroupVerifier`, the caller vouches for them. */
+  static fromTrustedKeys(chainId: string, groupKey: string, voteKeys: string[]): Verifier {
+    return new Verifier(new TrustedKeys(chainId, groupKey, [...voteKeys]));
+  }
+
+  /** Whether the genesis is compact, and `checkVoteKeys` has not succeeded yet. */
+  get hasUncheckedVoteKeys(): boolean {
+    return this.#uncheckedVoteKeys !== undefined;
+  }
+
+  /** Whether proving `least` with the unverified `finality` needs `checkVoteKeys` first. */
+  needsVoteKeyCheck(finality: Finality, least: Level): boolean {
+    return this.hasUncheckedVoteKeys && !isAtLeast(this.#getProvableLevel(finality), least);
+  }
+
+  /** Authenticates the vote keys of a compact genesis with the `complete` one, which may come from anywhere. */
+  checkVoteKeys(complete: Genesis): void {
+    check(
+      equalBytes(decodeHex("chain_id", complete?.chain_id, 32), this.chainId) &&
+        checkChainId(complete) === "complete",
+      "expected the complete genesis of this chain_id",
+    );
+    check(
+      !this.#uncheckedVoteKeys || this.#uncheckedVoteKeys.join() === listVoteKeys(complete).join(),
+      "the vote keys of the compact genesis are not those that chain_id covers",
+    );
+    this.#uncheckedVoteKeys = undefined;
+  }
+
+  /** Returns the highest level of `finality` that rests on an authenticated key. It verifies nothing. */
+  #getProvableLevel({ header, full, saved }: Finality): Level | undefined {
+    const hasCheckedKeys = (epoch: number) => epoch > 0 || !this.hasUncheckedVoteKeys;
+    if (saved != null && hasCheckedKeys(saved.epoch ?? header.epoch)) return "saved";
+    if (full != null) return "full";
+    return hasCheckedKeys(header.epoch) ? "preliminary" : undefined;
   }
 
   get latestEpoch(): number {
@@ -242,7 +305,15 @@ export class Verifier extends GroupVerifier {
   verifyFinalities(finalities: Finality[], least: Level = "full"): Level[] {
     const claims = finalities.map((finality) => this.#buildClaims(finality, least));
     checkClaims(claims.flat());
-    return claims.map((claims) => LEVELS[claims.length - 1] as Level);
+    return finalities.map((finality) => {
+      const level = this.#getProvableLevel(finality);
+      check(
+        isAtLeast(level, least),
+        `level ${least} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use level ` +
+          "full, the complete genesis, or a Client",
+      );
+      return level;
+    });
   }
 
   /** Checks everything but the signature equations. */

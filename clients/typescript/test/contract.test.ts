@@ -6,11 +6,13 @@ import {
   encodeGroupKey,
   encodeTransactionArguments,
   type Finality,
+  type Transaction,
 } from "../src/index.js";
 import { assertAccepted, assertForgeriesRejected, deployContract } from "./support/contract.js";
-import { provedTransaction, readRepositoryFile, vectors } from "./support/fixtures.js";
+import { keyVectors, readRepositoryFile } from "./support/fixtures.js";
 
-const { genesis, valid, invalid } = vectors;
+const { genesis, valid, invalid } = keyVectors;
+const provedTransaction = keyVectors.transactions[valid.transaction.index] as Transaction;
 const groupKey = encodeGroupKey(genesis.group_key);
 
 test("the contract accepts the valid vector and rejects forgeries", async () => {

@@ -53,6 +53,7 @@ function serveChain(serveEpoch = (epoch: number) => serveJson(epochs[epoch - 1])
     }
     const proof = { id: computeTransactionId(payment), index: 0, path: [], finality: finalities[10] };
     const routes: Record<string, () => RequestListener> = {
+      genesis: () => serveJson(genesis),
       epochs: () => serveEpoch(Number(key)),
       finality: () => serveJson(finalities[index]),
       blocks: () => serveJson({ header: finalities[index]?.header, transactions: transactions[index] }),
@@ -170,4 +171,16 @@ test("the bridge passes every handover, and exits at a pruned height", async (co
   await bridge.waitForCheckpoint(13);
   handler = serveJson({ error: { code: "pruned", message: "mock", earliest_height: 20 } }, 410);
   assert.equal(await bridge.exitCode, 1);
+});
+
+test("a stale endpoint does not win while the handovers of a current one arrive", async (context) => {
+  context.mock.method(Date, "now", () => genesis.genesis_time_ms + 3_600_000);
+  const current = serveChain((epoch) => (request, response) => {
+    setTimeout(serveJson(epochs[epoch - 1]), 1500, request, response);
+  });
+  const stale: RequestListener = (request, response) =>
+    (request.url?.includes("latest") ? serveJson(finalities[1]) : serveChain())(request, response);
+  const { client } = await startEndpoints(context, [stale, current], { requestTimeoutMs: 6000 }, genesis);
+  const absent = { ...(transactions[7]?.[0] as Transaction), payload: "00" };
+  assert.deepEqual((await client.getOutcome(absent)).value, { outcome: "never_included", height: 11 });
 });

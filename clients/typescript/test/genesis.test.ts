@@ -2,7 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, checkChainId, type Genesis, UncheckedGenesisError, Verifier } from "../src/index.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { computeValidatorDigest } from "../src/genesis.js";
+import { Client, checkChainId, type Genesis, Verifier } from "../src/index.js";
+import { startBridge } from "./support/bridge.js";
 import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
 import { serveJson, startEndpoints } from "./support/endpoints.js";
 import { readRepositoryFile } from "./support/fixtures.js";
@@ -11,7 +14,6 @@ const vectors: { complete: Genesis; compact: Genesis; extensions: Partial<Genesi
   readRepositoryFile("crates/crypto/tests/genesis-vectors.json"),
 );
 const payment = { payload: "01", expires_at_ms: GENESIS_TIME_MS + 6000 };
-const absent = { ...payment, payload: "02" };
 const chain = new MockChain(
   Array.from({ length: 20 }, (_, index) => [index + 1, index === 9 ? [payment] : []]),
 );
@@ -47,22 +49,28 @@ test("an edit of any field that the chain id covers is refused", () => {
   assertRefused({ ...complete, validators });
 });
 
-test("an unchecked genesis proves an inclusion, but no absence", async (context) => {
-  const validators = chain.genesis.validators.map(({ index, vote_key }) => ({ index, vote_key }));
-  const connect = async (fields: Partial<Genesis>) => {
-    const genesis = { ...chain.genesis, validators, ...fields };
-    return (await startEndpoints(context, [new MockValidator(chain).handler], {}, genesis)).client;
-  };
-  const client = await connect({});
-  assert.equal((await client.getOutcome(payment)).value.outcome, "included");
-  await assert.rejects(
-    client.getOutcome({ ...absent, expires_at_ms: GENESIS_TIME_MS + 60_000 }),
-    UncheckedGenesisError,
-  );
+test("a genesis that cannot be checked is refused, also by the bridge", async (context) => {
+  const { complete, compact } = vectors;
+  for (const fields of [
+    { validators: complete.validators.map(({ index, vote_key }) => ({ index, vote_key })) },
+    {
+      validators: compact.validators.map((entry) => (entry.index ? entry : { ...entry, digest: undefined })),
+    },
+    { share_width: undefined },
+  ]) {
+    const genesis = { ...compact, ...fields };
+    assert.throws(() => checkChainId(genesis), /chain_id cannot be checked/);
+    assert.throws(() => new Verifier(genesis), /chain_id cannot be checked/);
+    assert.throws(() => new Client(genesis, ["http://127.0.0.1:1"]), /chain_id cannot be checked/);
+    assert.equal(await (await startBridge(context, genesis, new MockValidator(chain).handler)).exitCode, 1);
+  }
+});
 
-  const editedClient = await connect({ block_interval_ms: 2000 });
-  await assert.rejects(editedClient.getOutcome(payment), UncheckedGenesisError);
-  await assert.rejects(editedClient.submit(payment), UncheckedGenesisError);
+test("a max_delay_ms outside its range is refused", () => {
+  for (const max_delay_ms of [0, 10_001, 1e9, Number.NaN, "200" as never]) {
+    const genesis = { ...vectors.compact, parameters: { max_delay_ms } };
+    assert.throws(() => new Client(genesis, ["http://127.0.0.1:1"]), /max_delay_ms is/);
+  }
 });
 
 test("an edit of the genesis object after the check has no effect", async (context) => {
@@ -72,15 +80,52 @@ test("an edit of the genesis object after the check has no effect", async (conte
   assert.equal((await client.getOutcome(payment)).value.outcome, "included");
 });
 
-test("a compact genesis proves an absence only with the group key", async (context) => {
+/** Returns the compact genesis of `chain`, with `voteKeys` beside its true digests. */
+function buildCompactGenesis(voteKeys: string[]): Genesis {
+  const validators = chain.genesis.validators.map((validator, index) => ({
+    ...{ index, vote_key: voteKeys[index] as string },
+    digest: bytesToHex(computeValidatorDigest(validator)),
+  }));
+  return { ...chain.genesis, validators };
+}
+
+const voteKeys = chain.genesis.validators.map(({ vote_key }) => vote_key);
+
+test("a compact genesis proves every level, and is completed once for those of vote keys", async (context) => {
+  const finalities = {
+    preliminary: { ...chain.getFinality(1), full: undefined },
+    full: chain.getSavedFinality(1),
+    saved: chain.getSavedFinality(1),
+  };
+  for (const level of ["preliminary", "full", "saved"] as const) {
+    const validator = new MockValidator(chain);
+    validator.routes.set("/v1/finality/1", serveJson(finalities[level]));
+    const { client } = await startEndpoints(context, [validator.handler], {}, buildCompactGenesis(voteKeys));
+    for (const { value } of await Promise.all([1, 2, 3].map(() => client.getFinality(1, level))))
+      assert.equal(value.saved !== undefined, level === "saved");
+    assert.equal(validator.paths.filter((path) => path === "/v1/genesis").length, level === "full" ? 0 : 1);
+  }
+});
+
+test("forged vote keys in a compact genesis prove nothing", async (context) => {
+  // Every validator signs, so the aggregates verify under any order of the keys.
+  const genesis = buildCompactGenesis([...voteKeys].reverse());
+  const [preliminary, saved] = [{ ...chain.getFinality(1), full: undefined }, chain.getSavedFinality(1)];
+  const verifier = new Verifier(genesis);
+  assert.equal(verifier.verifyFinality(saved, "preliminary"), "full");
   const validator = new MockValidator(chain);
-  const { client } = await startEndpoints(context, [validator.handler], {}, chain.genesis);
-  assert.deepEqual((await client.getOutcome(absent, "preliminary")).value, {
-    outcome: "never_included",
-    height: 13,
-  });
-  validator.routes.set("/v1/finality/latest", serveJson({ ...chain.getFinality(20), full: undefined }));
-  await assert.rejects(client.getOutcome(absent, "preliminary"), /full is required/);
+  const { client } = await startEndpoints(context, [validator.handler], {}, genesis);
+  for (const [finality, level] of [
+    [preliminary, "preliminary"],
+    [saved, "saved"],
+  ] as const) {
+    assert.throws(() => verifier.verifyFinality(finality, level), /in a compact genesis/);
+    validator.routes.set("/v1/finality/1", serveJson(finality));
+    await assert.rejects(client.getFinality(1, level), /vote keys of the compact genesis/);
+  }
+  validator.routes.set("/v1/genesis", serveJson(genesis));
+  await assert.rejects(client.getFinality(1, "saved"), /expected the complete genesis/);
+  assert.ok(client.createTransaction("").expires_at_ms < GENESIS_TIME_MS);
 });
 
 test("the status of another chain is skipped", async (context) => {

@@ -4,13 +4,16 @@ import {
   computeTransactionId,
   GroupVerifier,
   type Level,
+  type Transaction,
   VerificationError,
   Verifier,
 } from "../src/index.js";
-import { provedTransaction, vectors } from "./support/fixtures.js";
+import { keyVectors as vectors } from "./support/fixtures.js";
 
 const { genesis, valid, invalid } = vectors;
-const verifier = new Verifier(genesis);
+const provedTransaction = vectors.transactions[valid.transaction.index] as Transaction;
+const voteKeys = genesis.validators.map(({ vote_key }) => vote_key);
+const verifier = Verifier.fromTrustedKeys(genesis.chain_id, genesis.group_key, voteKeys);
 
 test("transaction ids match the vectors", () => {
   assert.deepEqual(vectors.transactions.map(computeTransactionId), vectors.transaction_ids);

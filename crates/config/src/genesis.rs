@@ -6,7 +6,8 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::Deserialize;
 use tiercert_crypto::{find_invalid_keys, verify_possession};
 use tiercert_types::{
-    Genesis, GenesisCoverage, GenesisValidator, PublicKey, Signature, TransportKey, get_threshold,
+    ChainIdError, Genesis, GenesisCoverage, GenesisValidator, PublicKey, Signature, TransportKey,
+    get_threshold,
     rules::{
         Check, check_location, check_parameters, check_range, check_region_count, check_retention,
         check_set_size, check_unique,
@@ -30,7 +31,7 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
     Ok(genesis)
 }
 
-/// Reads a genesis that may be compact, and checks its `chain_id` if it has all inputs of that digest.
+/// Reads a genesis that may be compact, and checks its `chain_id`.
 pub fn read_client_genesis(path: &Path) -> Result<Genesis> {
     let genesis = read_any_genesis(path)?;
     genesis.check_chain_id().map_err(|cause| Error::reject_file(path, cause))?;
@@ -72,8 +73,9 @@ pub(crate) fn check_genesis(genesis: &Genesis) -> Check {
 
 /// Checks that `chain_id` covers the rest of the genesis, so that equal ids imply equal keys.
 pub(crate) fn check_chain_id(genesis: &Genesis) -> Check {
-    match genesis.check_chain_id().map_err(|error| error.to_string())? {
-        GenesisCoverage::Complete => Ok(()),
+    match genesis.check_chain_id() {
+        Ok(GenesisCoverage::Complete) => Ok(()),
+        Err(error @ ChainIdError::Mismatch) => Err(error.to_string()),
         _ => Err("a node needs the transport_key and share_keys of every validator".into()),
     }
 }

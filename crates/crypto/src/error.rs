@@ -54,6 +54,11 @@ pub enum VerifyError {
     InvalidSignature(Level),
     #[error("level saved cannot be verified with the group key alone: it requires the genesis")]
     SavedRequiresGenesis,
+    #[error(
+        "level {0} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use level full, \
+         the complete genesis, or an endpoint"
+    )]
+    UncheckedVoteKeys(Level),
     #[error("the audit path does not prove the transaction id at index {0} under transactions_root")]
     InvalidAuditPath(u32),
     #[error(transparent)]

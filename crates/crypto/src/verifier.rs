@@ -4,11 +4,13 @@ mod epochs;
 mod handover;
 mod results;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use blstrs::G2Affine;
 use parking_lot::Mutex;
 use tiercert_types::{
-    Aggregate, Bitmap, Epoch, Finality, Genesis, Hash, Level, PublicKey, SavedCertificate, Statement,
-    TransactionProof, get_fault_bound, get_threshold, merkle,
+    Aggregate, Bitmap, Epoch, Finality, Genesis, GenesisCoverage, Hash, Level, PublicKey, SavedCertificate,
+    Statement, TransactionProof, get_fault_bound, get_threshold, merkle,
 };
 
 use self::epochs::{EpochTable, KnownEpoch};
@@ -20,6 +22,10 @@ use crate::{
     equation::{Equation, verify_equations},
     message::{Domain, hash_message},
 };
+
+fn check_chain_id(genesis: &Genesis) -> Result<GenesisCoverage, Error> {
+    genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))
+}
 
 /// Checks the header against `block_hash`, and returns the commit statement.
 fn check_header(finality: &Finality) -> Result<Statement, VerifyError> {
@@ -109,12 +115,18 @@ fn build_equation(
 ///
 /// The genesis is the root of trust: [`crate::verify_possession`] checks its vote keys once, when it is made.
 /// They are decoded on first use, so keep a verifier for repeated calls.
+///
+/// Invariant: a level is returned only if it rests on a key that the chain id covers or that the caller has supplied.
+/// So a compact genesis proves only level full in epoch 0, until [`Self::check_vote_keys`] has succeeded.
 pub struct Verifier {
     epochs: Mutex<EpochTable>,
+    /// The vote keys of a compact genesis, in the order of the indices. Otherwise empty.
+    compact_vote_keys: Vec<PublicKey>,
+    has_unchecked_vote_keys: AtomicBool,
 }
 
 impl Verifier {
-    /// Fails if `genesis` is malformed, or does not match its `chain_id`.
+    /// Fails if `genesis` is malformed, does not match its `chain_id`, or lacks an input of that digest.
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
         let Genesis { version, threshold, validators, .. } = genesis;
         let reject = |cause: String| Err(Error::InvalidGenesis(cause));
@@ -133,11 +145,71 @@ impl Verifier {
                 return reject(format!("validators[{index}] has index {}", validator.index));
             }
         }
-        let vote_keys = validators.iter().map(|validator| validator.vote_key).collect();
-        let keys = EpochKeys::new(genesis.chain_id, Epoch::ZERO, &genesis.group_key, vote_keys)?;
-        genesis.check_chain_id().map_err(|error| Error::InvalidGenesis(error.to_string()))?;
-        let epochs = Mutex::new(EpochTable::new(genesis.chain_id, Epoch::ZERO, 1, keys));
-        Ok(Self { epochs })
+        let vote_keys = Vec::from_iter(validators.iter().map(|validator| validator.vote_key));
+        let mut verifier = Self::from_trusted_keys(genesis.chain_id, &genesis.group_key, vote_keys.clone())?;
+        if check_chain_id(genesis)? == GenesisCoverage::Compact {
+            (verifier.compact_vote_keys, verifier.has_unchecked_vote_keys) = (vote_keys, true.into());
+        }
+        Ok(verifier)
+    }
+
+    /// Creates a verifier of the keys of epoch 0. As with [`GroupVerifier::new`], the caller vouches for them.
+    pub fn from_trusted_keys(
+        chain_id: Hash,
+        group_key: &PublicKey,
+        vote_keys: Vec<PublicKey>,
+    ) -> Result<Self, Error> {
+        let keys = EpochKeys::new(chain_id, Epoch::ZERO, group_key, vote_keys)?;
+        Ok(Self::from_table(EpochTable::new(chain_id, Epoch::ZERO, 1, keys)))
+    }
+
+    fn from_table(table: EpochTable) -> Self {
+        Self {
+            epochs: Mutex::new(table),
+            compact_vote_keys: Vec::new(),
+            has_unchecked_vote_keys: false.into(),
+        }
+    }
+
+    /// Whether the genesis is compact, and [`Self::check_vote_keys`] has not succeeded yet.
+    pub fn has_unchecked_vote_keys(&self) -> bool {
+        self.has_unchecked_vote_keys.load(Ordering::Relaxed)
+    }
+
+    /// Whether proving `least` with `finality` needs [`Self::check_vote_keys`] first.
+    pub fn needs_vote_key_check(&self, finality: &Finality, least: Level) -> bool {
+        self.has_unchecked_vote_keys() && self.get_provable_level(finality).is_none_or(|level| level < least)
+    }
+
+    /// Authenticates the vote keys of a compact genesis with the `complete` one, which may come from anywhere.
+    pub fn check_vote_keys(&self, complete: &Genesis) -> Result<(), Error> {
+        let reject = |cause: &str| Err(Error::InvalidGenesis(cause.into()));
+        if complete.chain_id != self.epochs.lock().chain_id
+            || check_chain_id(complete)? != GenesisCoverage::Complete
+        {
+            return reject("expected the complete genesis of this chain_id");
+        }
+        let vote_keys = complete.validators.iter().map(|validator| &validator.vote_key);
+        if self.has_unchecked_vote_keys() && !vote_keys.eq(&self.compact_vote_keys) {
+            return reject("the vote keys of the compact genesis are not those that chain_id covers");
+        }
+        self.has_unchecked_vote_keys.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn has_checked_vote_keys(&self, epoch: Epoch) -> bool {
+        epoch > Epoch::ZERO || !self.has_unchecked_vote_keys()
+    }
+
+    /// Returns the highest level of `finality` that rests on an authenticated key. It verifies nothing.
+    fn get_provable_level(&self, finality: &Finality) -> Option<Level> {
+        match finality {
+            Finality { saved: Some(saved), .. } if self.has_checked_vote_keys(saved.epoch) => {
+                Some(Level::Saved)
+            }
+            Finality { full: Some(_), .. } => Some(Level::Full),
+            _ => self.has_checked_vote_keys(finality.header.get_epoch()).then_some(Level::Preliminary),
+        }
     }
 
     /// Whether all `claims` hold in epoch 0.
@@ -145,9 +217,10 @@ impl Verifier {
         self.verify_epoch_claims(Epoch::ZERO, claims)
     }
 
-    /// Whether `epoch` is known, and all `claims` hold in it. The caller checks their heights and signer counts.
+    /// Whether the keys of `epoch` are authenticated, and all `claims` hold in it. The caller checks their heights and signer counts.
     pub fn verify_epoch_claims(&self, epoch: Epoch, claims: &[Claim<'_>]) -> bool {
-        self.get_epoch(epoch).is_ok_and(|epoch| epoch.keys.verify_claims(claims))
+        self.has_checked_vote_keys(epoch)
+            && self.get_epoch(epoch).is_ok_and(|epoch| epoch.keys.verify_claims(claims))
     }
 
     fn get_epoch(&self, epoch: Epoch) -> Result<KnownEpoch, VerifyError> {
@@ -186,7 +259,8 @@ impl Verifier {
             return Err(VerifyError::InsufficientLevel { actual, least });
         }
         if verify_equations(&equations) {
-            return Ok(actual);
+            let proved = self.get_provable_level(finality).filter(|&level| level >= least);
+            return proved.ok_or(VerifyError::UncheckedVoteKeys(least));
         }
         let invalid_index = equations.iter().position(|&equation| !verify_equations(&[equation]));
         Err(VerifyError::InvalidSignature(invalid_index.map_or(actual, |index| Level::ALL[index])))
@@ -194,6 +268,9 @@ impl Verifier {
 
     /// Verifies that every block up to `saved.height` is saved.
     pub fn verify_saved(&self, saved: &SavedCertificate) -> Result<(), VerifyError> {
+        if !self.has_checked_vote_keys(saved.epoch) {
+            return Err(VerifyError::UncheckedVoteKeys(Level::Saved));
+        }
         let is_valid = verify_equations(&[self.build_saved_equation(saved)?]);
         is_valid.then_some(()).ok_or(VerifyError::InvalidSignature(Level::Saved))
     }

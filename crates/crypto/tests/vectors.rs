@@ -12,8 +12,12 @@ fn read_vector<T: DeserializeOwned>(pointer: &str) -> T {
     serde_json::from_value(vectors.pointer(pointer).unwrap().clone()).unwrap()
 }
 
+/// The genesis of these vectors has only the keys that verify certificates, so its `chain_id` cannot be checked.
 fn create_verifier() -> Verifier {
-    Verifier::new(&read_vector("/genesis")).unwrap()
+    let genesis: Genesis = read_vector("/genesis");
+    assert!(Verifier::new(&genesis).is_err());
+    let vote_keys = genesis.validators.iter().map(|validator| validator.vote_key).collect();
+    Verifier::from_trusted_keys(genesis.chain_id, &genesis.group_key, vote_keys).unwrap()
 }
 
 #[test]

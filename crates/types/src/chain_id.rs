@@ -1,15 +1,14 @@
 //! The chain id: a digest of the genesis that every signed message contains.
 //!
 //! A valid certificate therefore authenticates each field of a genesis whose digest is its `chain_id`. The digest omits
-//! the validators' addresses, `parameters`, `max_block_gas` and `skip_heights`, which operators may edit.
+//! the validators' addresses, `parameters`, `max_block_gas` and `skip_heights`, which operators may edit. A compact
+//! genesis lacks inputs of its validators' digests, so nothing authenticates its vote keys.
 
 use crate::{Genesis, GenesisValidator, Hash};
 
 /// The part of a genesis that has been checked against its `chain_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GenesisCoverage {
-    /// A validator has neither a `digest` nor all of its keys, so nothing is checked.
-    Unchecked,
     /// The schedule and the group key are checked. A vote key beside a `digest` is not.
     Compact,
     /// Every key and region is checked too.
@@ -17,8 +16,15 @@ pub enum GenesisCoverage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("chain_id is not the digest of the genesis: only addresses and parameters may be edited")]
-pub struct ChainIdMismatch;
+pub enum ChainIdError {
+    #[error("chain_id is not the digest of the genesis: only addresses and parameters may be edited")]
+    Mismatch,
+    #[error(
+        "validator {0} has neither a digest nor its transport_key and share_keys, so chain_id cannot be checked: use \
+         the validators' genesis, or the output of `tiercert compact-genesis`"
+    )]
+    MissingKeys(u32),
+}
 
 impl GenesisValidator {
     fn has_all_keys(&self) -> bool {
@@ -66,16 +72,16 @@ impl Genesis {
         chain_id
     }
 
-    /// Checks `chain_id` if the genesis has all of its inputs, and returns what that check covers.
-    pub fn check_chain_id(&self) -> Result<GenesisCoverage, ChainIdMismatch> {
+    /// Checks `chain_id`, and returns what that check covers. No content of the genesis skips the comparison.
+    pub fn check_chain_id(&self) -> Result<GenesisCoverage, ChainIdError> {
         let mut coverage = GenesisCoverage::Complete;
         for validator in self.validators.iter().filter(|validator| !validator.has_all_keys()) {
             if validator.digest.is_none() {
-                return Ok(GenesisCoverage::Unchecked);
+                return Err(ChainIdError::MissingKeys(validator.index));
             }
             coverage = GenesisCoverage::Compact;
         }
-        if self.compute_chain_id() == self.chain_id { Ok(coverage) } else { Err(ChainIdMismatch) }
+        if self.compute_chain_id() == self.chain_id { Ok(coverage) } else { Err(ChainIdError::Mismatch) }
     }
 
     /// Returns the genesis for wallets, in which each validator has only its index, region, vote key and digest.

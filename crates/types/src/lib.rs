@@ -45,7 +45,7 @@ pub use certificate::{
     Aggregate, Certificate, FinalBlock, Finality, FullCertificate, Level, SavedCertificate, Statement,
     TransactionProof,
 };
-pub use chain_id::{ChainIdMismatch, GenesisCoverage};
+pub use chain_id::{ChainIdError, GenesisCoverage};
 pub use commitments::{
     ApplicationCounters, BlockKind, Commitments, Execution, ExecutionVote, MAX_UNCERTIFIED_COUNT,
     compute_metadata_hash,

@@ -83,7 +83,11 @@ pub fn check_parameters(parameters: &Parameters, is_development: bool) -> Check 
     )?;
     check_range("parameters.shard_size", parameters.shard_size, 2..=256)?;
     check_range("parameters.redundancy", parameters.redundancy, 1..=8)?;
-    check_range("parameters.max_delay_ms", parameters.max_delay_ms, 1..=10_000)
+    check_max_delay(parameters.max_delay_ms)
+}
+
+pub fn check_max_delay(max_delay_ms: u64) -> Check {
+    check_range("parameters.max_delay_ms", max_delay_ms, 1..=10_000)
 }
 
 /// A validator must keep the blocks of its transaction index. A development chain may name fewer, and keeps those too.

@@ -45,7 +45,10 @@ export class MockChain {
       threshold: validatorCount - Math.floor((validatorCount - 1) / 3),
       share_width: 1,
       group_key: G2.Point.BASE.toHex(),
-      validators: points.map((point, index) => ({ index, vote_key: point.toHex(), digest: "aa".repeat(32) })),
+      validators: points.map((point, index) => ({
+        ...{ index, region: "a", vote_key: point.toHex() },
+        ...{ transport_key: "aa".repeat(32), share_keys: ["bb".repeat(96)] },
+      })),
       ...overrides,
     };
     this.genesis.chain_id = computeChainId(this.genesis);
@@ -133,6 +136,7 @@ export class MockValidator {
     if (!this.hasQuorum && (key === "latest" || resource === "transactions"))
       return serveRefusal(503, "no_quorum");
     if (path === "/v1/transactions") return serveRefusal(400, "expired");
+    if (resource === "genesis") return serveJson(this.chain.genesis);
     if (resource === "status") return serveJson({ full_height: this.tipHeight });
     const height = key === "latest" ? this.tipHeight : Number(key);
     if (!(height >= 1 && height <= this.tipHeight)) return serveRefusal(404, "not_found");

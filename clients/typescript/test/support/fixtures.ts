@@ -14,6 +14,8 @@ export function readRepositoryFile(path: string): string {
   return readFileSync(new URL(`../../../../../${path}`, import.meta.url), "utf8");
 }
 
-export const vectors: Vectors = JSON.parse(readRepositoryFile("crates/crypto/tests/vectors.json"));
+export const vectors: Vectors = JSON.parse(readRepositoryFile("crates/crypto/tests/proof-vectors.json"));
+/** The same cases. Their genesis has only the keys that verify certificates, so its `chain_id` cannot be checked. */
+export const keyVectors: Vectors = JSON.parse(readRepositoryFile("crates/crypto/tests/vectors.json"));
 /** The transaction of `vectors.valid.transaction`. */
 export const provedTransaction = vectors.transactions[vectors.valid.transaction.index] as Transaction;

@@ -60,8 +60,9 @@ pub struct Arguments {
 }
 
 enum TrustRoot {
-    /// The client downloads missing epochs.
-    Genesis(Box<Verifier>, Option<Box<Client>>),
+    Genesis(Box<Verifier>),
+    /// The client downloads missing keys.
+    Client(Box<Client>),
     GroupKey(Box<GroupVerifier>),
 }
 
@@ -75,45 +76,53 @@ impl TrustRoot {
         }
         let connection = &arguments.connection;
         let genesis = connection.read_genesis()?;
-        let verifier = Verifier::new(&genesis).context("invalid --genesis")?;
-        let client = match connection.has_endpoints() {
-            true => Some(Client::new(genesis, connection.read_urls()?, Options::default())?.into()),
-            false => None,
-        };
-        Ok(Self::Genesis(verifier.into(), client))
+        Ok(match connection.has_endpoints() {
+            true => Self::Client(Client::new(genesis, connection.read_urls()?, Options::default())?.into()),
+            false => Self::Genesis(Verifier::new(&genesis).context("invalid --genesis")?.into()),
+        })
     }
 
-    /// Installs `proofs`, and then downloads the epochs that `finality` still needs.
-    async fn add_epochs(&self, mut proofs: Vec<EpochProof>, finality: &Finality) -> anyhow::Result<()> {
-        let Self::Genesis(verifier, client) = self else { return Ok(()) };
-        let add_epoch =
-            |proof: &EpochProof| verifier.add_epoch(proof).with_context(|| format!("epoch {}", proof.epoch));
+    /// Installs `proofs`, and then downloads the keys that `finality` still needs for level `least`.
+    async fn add_keys(
+        &self,
+        mut proofs: Vec<EpochProof>,
+        finality: &Finality,
+        least: Level,
+    ) -> anyhow::Result<()> {
+        let verifier: &Verifier = match self {
+            Self::Genesis(verifier) => verifier,
+            Self::Client(client) => client.get_verifier(),
+            Self::GroupKey(_) => return Ok(()),
+        };
         proofs.sort_by_key(|proof| proof.epoch);
-        proofs.iter().try_for_each(add_epoch)?;
-        let epoch = finality.get_latest_epoch();
-        if epoch <= verifier.get_latest_epoch() {
-            return Ok(());
+        for proof in &proofs {
+            verifier.add_epoch(proof).with_context(|| format!("epoch {}", proof.epoch))?;
         }
-        let client = client.as_ref().with_context(|| {
-            format!("the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL")
-        })?;
-        client
-            .load_epochs(epoch)
-            .await
-            .with_context(|| format!("cannot download the handovers up to its epoch {epoch}"))?;
-        client.get_verifier().get_epoch_proofs(epoch).iter().try_for_each(|proof| add_epoch(proof))
+        let epoch = finality.get_latest_epoch();
+        if let Self::Client(client) = self {
+            return (client.load_keys(finality, least).await).with_context(|| {
+                format!("cannot download the handovers up to its epoch {epoch}, or their keys")
+            });
+        }
+        ensure!(
+            epoch <= verifier.get_latest_epoch(),
+            "the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL"
+        );
+        Ok(())
     }
 
     fn verify_finality(&self, finality: &Finality, least: Level) -> Result<Level, VerifyError> {
         match self {
-            Self::Genesis(verifier, _) => verifier.verify_finality(finality, least),
+            Self::Genesis(verifier) => verifier.verify_finality(finality, least),
+            Self::Client(client) => client.get_verifier().verify_finality(finality, least),
             Self::GroupKey(verifier) => verifier.verify_finality(finality, least),
         }
     }
 
     fn verify_transaction(&self, proof: &TransactionProof, least: Level) -> Result<Level, VerifyError> {
         match self {
-            Self::Genesis(verifier, _) => verifier.verify_transaction(proof, least),
+            Self::Genesis(verifier) => verifier.verify_transaction(proof, least),
+            Self::Client(client) => client.get_verifier().verify_transaction(proof, least),
             Self::GroupKey(verifier) => verifier.verify_transaction(proof, least),
         }
     }
@@ -150,7 +159,7 @@ async fn verify_document(
                 "a payload was given, but a finality object proves no transaction"
             );
             let finality: Finality = serde_json::from_str(&text)?;
-            root.add_epochs(document.epochs, &finality).await?;
+            root.add_keys(document.epochs, &finality, least).await?;
             (root.verify_finality(&finality, least)?, finality, None)
         }
         Proof::Transaction(text) => {
@@ -158,14 +167,14 @@ async fn verify_document(
             if let Some(expected) = expected_id.filter(|&expected| expected != proof.id) {
                 bail!("it is for transaction {}, but the payload and expiry have id {expected}", proof.id);
             }
-            root.add_epochs(document.epochs, &proof.finality).await?;
+            root.add_keys(document.epochs, &proof.finality, least).await?;
             (root.verify_transaction(&proof, least)?, proof.finality, Some(proof.id))
         }
         Proof::Execution(text) => {
             ensure!(expected_id.is_none(), "a payload was given, but an execution proves no transaction");
             let proof: ExecutionProof = serde_json::from_str(&text)?;
             proof.check_hashes()?;
-            root.add_epochs(document.epochs, &proof.finality).await?;
+            root.add_keys(document.epochs, &proof.finality, least).await?;
             (root.verify_finality(&proof.finality, least)?, proof.finality, None)
         }
         Proof::Result(text) => {
@@ -173,7 +182,7 @@ async fn verify_document(
             proof.check_hashes(&expected_id.unwrap_or(proof.result.id))?;
             let finality = proof.execution.finality;
             code = Some(proof.result.code);
-            root.add_epochs(document.epochs, &finality).await?;
+            root.add_keys(document.epochs, &finality, least).await?;
             (root.verify_finality(&finality, least)?, finality, Some(proof.result.id))
         }
     };

@@ -10,8 +10,8 @@ use clap::{Args, value_parser};
 use futures::future::select_all;
 use serde::Serialize;
 use tiercert_client::{
-    BlockReader, Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower,
-    GenesisCoverage, Height, Level, Served, Start, Transaction, VerifiedBlock,
+    BlockReader, Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower, Height,
+    Level, Served, Start, Transaction, VerifiedBlock,
 };
 
 use super::{arguments::ConnectionArguments, document::WithEpochs};
@@ -198,12 +198,8 @@ fn print_block_text(
     let header = &finality.header;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i128;
     let delay_ms = now_ms - i128::from(client.get_genesis().get_slot_time_ms(header.slot));
-    let delay = match client.get_genesis_coverage() {
-        GenesisCoverage::Unchecked => String::new(),
-        _ => format!("  {delay_ms} ms after its slot"),
-    };
     print_line(format!(
-        "height {}  {level:<11}  block {:.16}  transactions {}  signers {}/{}{delay}",
+        "height {}  {level:<11}  block {:.16}  transactions {}  signers {}/{}  {delay_ms} ms after its slot",
         header.height,
         finality.block_hash,
         header.transaction_count,

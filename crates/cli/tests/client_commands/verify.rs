@@ -3,7 +3,8 @@ use serde_json::{Value, json};
 use crate::{Workspace, format_payload_arguments};
 
 fn load_vectors() -> (Value, Workspace) {
-    let vectors: Value = serde_json::from_str(include_str!("../../../crypto/tests/vectors.json")).unwrap();
+    let vectors: Value =
+        serde_json::from_str(include_str!("../../../crypto/tests/proof-vectors.json")).unwrap();
     let workspace = Workspace::new(&vectors["genesis"]);
     (vectors, workspace)
 }

@@ -6,12 +6,13 @@ use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tiercert_types::{
-    ExecutionProof, GenesisCoverage, Hash, Level, Query, QueryResponse, ResultProof, SUCCESS_CODE,
-    Transaction,
+    ExecutionProof, Hash, Level, Query, QueryResponse, ResultProof, SUCCESS_CODE, Transaction,
 };
 use tokio::time::Instant;
 
-use super::{Client, EndpointError, Error, Failure, Served, transport::fetch_large_json};
+use super::{
+    Client, EndpointError, Error, Failure, Served, client::remove_unproved_parts, transport::fetch_large_json,
+};
 use crate::Height;
 
 /// The application chooses the size of a result's data and events, and of a query's value.
@@ -30,7 +31,10 @@ impl Client {
     ) -> Result<Served<ResultProof>, Error> {
         self.check_application()?;
         let (start, timeout) = (Instant::now(), timeout.into());
-        let inclusion = self.submit_and_wait(transaction, Level::Preliminary, timeout).await?.value;
+        // Level full precedes the result too, and saves the download of the complete genesis.
+        let first_level =
+            if self.get_verifier().has_unchecked_vote_keys() { Level::Full } else { Level::Preliminary };
+        let inclusion = self.submit_and_wait(transaction, first_level, timeout).await?.value;
         let remaining_time = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()));
         let served = self
             .wait_for_result(&inclusion.id, inclusion.finality.header.height, level, remaining_time)
@@ -77,9 +81,7 @@ impl Client {
     }
 
     fn check_application(&self) -> Result<(), Error> {
-        let is_absent =
-            self.get_genesis().application.is_none() && self.coverage != GenesisCoverage::Unchecked;
-        if is_absent { Err(Error::NoApplication) } else { Ok(()) }
+        self.get_genesis().application.as_ref().map(drop).ok_or(Error::NoApplication)
     }
 
     /// The lookup by height works at any age, and only the lookup by id can wait.
@@ -92,7 +94,7 @@ impl Client {
     ) -> Result<ResultProof, Failure> {
         let endpoint = &self.endpoints.list[index];
         let request = endpoint.get(&format!("/v1/blocks/{height}/results/{id}?level={level}"));
-        let proof: ResultProof = match self.fetch_application_json(request).await {
+        let mut proof: ResultProof = match self.fetch_application_json(request).await {
             Err(failure) if failure.get_code() == Some("not_found") => {
                 let timeout_ms = self.get_wait_timeout().as_millis().min(u64::MAX.into());
                 let path =
@@ -102,13 +104,13 @@ impl Client {
             result => result?,
         };
         proof.check_hashes(id).map_err(Failure::from_invalid)?;
-        self.check_execution(index, &proof.execution, level).await?;
+        self.check_execution(index, &mut proof.execution, level).await?;
         Ok(proof)
     }
 
     async fn fetch_query_response(&self, index: usize, query: &Query) -> Result<QueryResponse, Failure> {
         let request = self.endpoints.list[index].post("/v1/query").json(query);
-        let response: QueryResponse = self.fetch_application_json(request).await?;
+        let mut response: QueryResponse = self.fetch_application_json(request).await?;
         let (is_success, actual) = (response.code == SUCCESS_CODE, response.app_height);
         let proved_height = response.execution.as_ref().map(|execution| execution.app_height);
         let mut expected_heights = query.app_height.filter(|_| is_success).into_iter().chain(proved_height);
@@ -117,7 +119,7 @@ impl Client {
                 "expected app_height {expected}, received app_height {actual}"
             )));
         }
-        match &response.execution {
+        match &mut response.execution {
             Some(execution) => self.check_execution(index, execution, Level::Full).await?,
             None if query.prove && is_success => {
                 return Err(Failure::from_invalid("the execution proof is missing"));
@@ -143,11 +145,14 @@ impl Client {
     pub(super) async fn check_execution(
         &self,
         index: usize,
-        proof: &ExecutionProof,
+        proof: &mut ExecutionProof,
         level: Level,
     ) -> Result<(), Failure> {
         proof.check_hashes().map_err(Failure::from_invalid)?;
-        self.fetch_epochs(index, proof.finality.get_latest_epoch()).await?;
-        self.get_verifier().verify_finality(&proof.finality, level).map(drop).map_err(Failure::from_invalid)
+        self.fetch_keys(index, &proof.finality, level).await?;
+        let proved =
+            self.get_verifier().verify_finality(&proof.finality, level).map_err(Failure::from_invalid)?;
+        remove_unproved_parts(&mut proof.finality, proved);
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use crate::{CachingVerifier, Height};
 #[derive(Clone)]
 pub struct Client {
     genesis: Arc<Genesis>,
-    pub(super) coverage: GenesisCoverage,
+    coverage: GenesisCoverage,
     verifier: Arc<CachingVerifier>,
     clock: Arc<ChainClock>,
     pub(super) endpoints: Endpoints,
@@ -21,8 +21,8 @@ pub struct Client {
 impl Client {
     /// Creates a client that tries `urls` in order. It opens no connection yet.
     ///
-    /// Fails if `genesis` does not match its `chain_id`. One that cannot be checked proves no absence: see
-    /// [`Error::UncheckedGenesis`].
+    /// Fails unless `genesis` matches its `chain_id`. With a compact one, the first proof of level preliminary or saved in
+    /// epoch 0 downloads the complete genesis, which authenticates the vote keys.
     pub fn new(
         genesis: impl Into<Arc<Genesis>>,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
@@ -32,7 +32,7 @@ impl Client {
         let verifier = Verifier::new(&genesis)?;
         let verifier = Arc::new(CachingVerifier::new(verifier));
         let coverage = genesis.check_chain_id().expect("Verifier::new has checked chain_id");
-        let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis), Arc::default())?
+        let endpoints = Endpoints::from_pools(urls, options, Timing::new(&genesis)?, Arc::default())?
             .with_chain_id(genesis.chain_id);
         Ok(Self { genesis, coverage, verifier, clock: Arc::default(), endpoints })
     }
@@ -128,16 +128,24 @@ impl Client {
         height: Option<Height>,
         level: Level,
     ) -> Result<Finality, Failure> {
-        let segment = height.map_or("latest".to_owned(), |height| height.to_string());
-        let finality: Finality =
-            self.endpoints.fetch_path(index, &format!("/v1/finality/{segment}?level={level}")).await?;
-        self.fetch_epochs(index, finality.get_latest_epoch()).await?;
+        let finality = self.fetch_unverified_finality(index, height, level).await?;
+        self.fetch_keys(index, &finality, level).await?;
         self.check_finality(finality, height, level)
+    }
+
+    pub(super) async fn fetch_unverified_finality(
+        &self,
+        index: usize,
+        height: Option<Height>,
+        level: Level,
+    ) -> Result<Finality, Failure> {
+        let segment = height.map_or("latest".to_owned(), |height| height.to_string());
+        self.endpoints.fetch_path(index, &format!("/v1/finality/{segment}?level={level}")).await
     }
 
     pub(super) fn check_finality(
         &self,
-        finality: Finality,
+        mut finality: Finality,
         expected_height: Option<Height>,
         level: Level,
     ) -> Result<Finality, Failure> {
@@ -145,23 +153,29 @@ impl Client {
         if let Some(expected) = expected_height.filter(|&expected| expected != height) {
             return Err(Failure::Invalid(format!("expected height {expected}, received height {height}")));
         }
-        self.get_verifier().verify_finality(&finality, level).map_err(Failure::from_invalid)?;
-        if self.coverage != GenesisCoverage::Unchecked {
-            self.clock
-                .record_slot_time(Duration::from_millis(self.genesis.get_slot_time_ms(finality.header.slot)));
-        }
+        let proved = self.get_verifier().verify_finality(&finality, level).map_err(Failure::from_invalid)?;
+        remove_unproved_parts(&mut finality, proved);
+        self.clock
+            .record_slot_time(Duration::from_millis(self.genesis.get_slot_time_ms(finality.header.slot)));
         Ok(finality)
     }
 
     pub(super) async fn check_proof(
         &self,
         index: usize,
-        proof: TransactionProof,
+        mut proof: TransactionProof,
         id: &Hash,
         level: Level,
     ) -> Result<TransactionProof, Failure> {
-        self.fetch_epochs(index, proof.finality.get_latest_epoch()).await?;
-        self.get_verifier().verify_inclusion(&proof, id, level).map_err(Failure::from_invalid)?;
+        self.fetch_keys(index, &proof.finality, level).await?;
+        let proved =
+            self.get_verifier().verify_inclusion(&proof, id, level).map_err(Failure::from_invalid)?;
+        remove_unproved_parts(&mut proof.finality, proved);
         Ok(proof)
     }
+}
+
+/// A caller may take a present part for a proved one, but the store votes of a compact genesis prove nothing.
+pub(super) fn remove_unproved_parts(finality: &mut Finality, proved: Level) {
+    finality.saved.take_if(|_| proved < Level::Saved);
 }

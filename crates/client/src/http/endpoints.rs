@@ -171,20 +171,27 @@ impl Endpoints {
         Ok(status)
     }
 
-    /// Downloads the genesis, and checks its schedule and every key against `chain_id`. Its addresses and
-    /// `parameters` are the endpoint's claim.
+    /// Downloads the genesis, and checks its schedule and every key against `chain_id`. Its `parameters`, from which
+    /// a client derives its timeouts, are replaced by the defaults. Its addresses are the endpoint's claim.
     pub async fn get_genesis(&self, chain_id: &Hash) -> Result<Served<Genesis>, Error> {
-        let (total_bytes, timeout) = (&AtomicUsize::new(0), self.get_request_timeout());
-        self.request_with_hedging(self.options.hedge_delay, total_bytes, None, |index| async move {
-            let request = self.list[index].get("/v1/genesis");
-            let genesis: Genesis = fetch_large_json(request, timeout, MAX_GENESIS_BYTES, total_bytes).await?;
-            check_same_chain(&genesis.chain_id, chain_id)?;
-            match genesis.check_chain_id().map_err(Failure::from_invalid)? {
-                GenesisCoverage::Complete => Ok(genesis),
-                _ => Err(Failure::from_invalid("the genesis lacks keys that chain_id covers")),
-            }
-        })
-        .await
+        let total_bytes = &AtomicUsize::new(0);
+        let request = |index| self.fetch_genesis(index, chain_id, total_bytes);
+        self.request_with_hedging(self.options.hedge_delay, total_bytes, None, request).await
+    }
+
+    pub(super) async fn fetch_genesis(
+        &self,
+        index: usize,
+        chain_id: &Hash,
+        total_bytes: &AtomicUsize,
+    ) -> Result<Genesis, Failure> {
+        let (request, timeout) = (self.list[index].get("/v1/genesis"), self.get_request_timeout());
+        let genesis: Genesis = fetch_large_json(request, timeout, MAX_GENESIS_BYTES, total_bytes).await?;
+        check_same_chain(&genesis.chain_id, chain_id)?;
+        if genesis.check_chain_id().map_err(Failure::from_invalid)? != GenesisCoverage::Complete {
+            return Err(Failure::from_invalid("the genesis lacks keys that chain_id covers"));
+        }
+        Ok(Genesis { parameters: Default::default(), ..genesis })
     }
 
     /// Runs `request` on one endpoint after another until one succeeds. The next attempt starts when an

@@ -1,4 +1,4 @@
-//! The download of an epoch's proof from one endpoint, which concurrent requests share.
+//! The download of an epoch's proof, or for epoch 0 of the genesis, from one endpoint, which concurrent requests share.
 
 use futures::{
     FutureExt,

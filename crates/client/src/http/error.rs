@@ -136,13 +136,6 @@ pub enum Error {
     ExecutionFailed { proof: Box<ResultProof>, endpoint_index: usize },
     #[error("the genesis has no application, so the chain has neither results nor queries")]
     NoApplication,
-    /// The search found nothing, but an unchecked schedule may have selected the wrong blocks.
-    #[error(
-        "the transaction was not found, but its absence is unproved: the genesis has neither the share_keys nor the \
-         digest of each validator, so its schedule cannot be checked against chain_id. Use the validators' genesis, \
-         or the output of `tiercert compact-genesis`"
-    )]
-    UncheckedGenesis,
     /// Either the checkpoint to resume from is wrong, or more than f validators are faulty.
     #[error("the certified block at height {height} has parent_hash {actual}, expected {expected}")]
     ParentMismatch { height: Height, expected: Hash, actual: Hash },

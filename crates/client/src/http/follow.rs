@@ -199,7 +199,7 @@ impl Cursor {
             }
         };
         let (finality, arrival_time) = (stream.peek_finality().await?, Instant::now());
-        self.client.fetch_epochs(self.endpoint_index, finality.get_latest_epoch()).await?;
+        self.client.fetch_keys(self.endpoint_index, &finality, self.level).await?;
         stream.consume_finality();
         Ok((self.client.check_finality(finality, height, self.level)?, arrival_time))
     }

@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     pin::pin,
     sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use futures::{
@@ -16,9 +16,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde::Serialize;
-use tiercert_types::{
-    Finality, GenesisCoverage, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof,
-};
+use tiercert_types::{Finality, Hash, Header, Level, MAX_BLOCK_EXPIRY_MS, Transaction, TransactionProof};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout},
@@ -66,7 +64,6 @@ impl Client {
     /// Returns the outcome of a transaction, by the blocks that have reached `level`.
     ///
     /// `expires_at_ms` must be the expiry that `id` was computed from. Another value selects the wrong window.
-    /// With a genesis that cannot be checked, the result is the proof or [`Error::UncheckedGenesis`].
     pub async fn get_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
         let lookup = timeout(
             self.get_options().hedge_delay.saturating_mul(2),
@@ -90,7 +87,7 @@ impl Client {
     }
 
     async fn search_outcome(&self, id: &Hash, expires_at_ms: u64, level: Level) -> Result<Outcome, Error> {
-        let (level, should_retry) = (self.get_search_level(level), self.build_retry_policy());
+        let should_retry = self.build_retry_policy();
         let highest = loop {
             match self.find_highest_header(expires_at_ms, level).await {
                 Err(Error::Endpoints(errors)) if should_retry(&errors) => sleep(RETRY_DELAY).await,
@@ -114,7 +111,6 @@ impl Client {
         expires_at_ms: u64,
         level: Level,
     ) -> Result<Option<Served<TransactionProof>>, Error> {
-        let level = self.get_search_level(level);
         let highest = self.find_highest_header(expires_at_ms, level).await?;
         if self.get_slot_time_ms(&highest) <= expires_at_ms {
             return Ok(None);
@@ -145,15 +141,9 @@ impl Client {
                     self.get_finality_with_retries(block.header.height, level).await?;
                 Ok(Some(Served { value: block.build_proof(index, value), endpoint_index }))
             }
-            None if self.coverage == GenesisCoverage::Unchecked => Err(Error::UncheckedGenesis),
             None if is_expired => Err(Error::NeverIncluded { height: last_header.height }),
             None => Ok(None),
         }
-    }
-
-    /// The chain id does not cover the vote keys of a compact genesis, so an absence must rest on its group key.
-    fn get_search_level(&self, level: Level) -> Level {
-        if self.coverage == GenesisCoverage::Compact { level.max(Level::Full) } else { level }
     }
 
     fn get_slot_time_ms(&self, header: &Header) -> u64 {
@@ -167,21 +157,34 @@ impl Client {
 
     /// Returns a verified header later than `time_ms`, or else the highest that any endpoint has. Once one
     /// endpoint has answered, the others get the grace period to do better. A silent endpoint holds up no other.
+    ///
+    /// The grace period is for a response, and not for the download of the keys that verify it. A stale header needs
+    /// fewer of those than a current one, so it wins only after every response has been verified or has failed.
     async fn find_highest_header(&self, time_ms: u64, level: Level) -> Result<Header, Error> {
         let mut remaining = order_candidates(self.endpoints.iter_indices()).peekable();
         // A request counts against the concurrency until it ends, or until its probe delay has passed.
         let slots = &Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        let unverified_count = &AtomicUsize::new(0);
         let mut answers = FuturesUnordered::new();
         let (mut headers, mut errors) = (Vec::new(), Vec::new());
-        let mut deadline = pin!(sleep(Duration::MAX));
+        let (mut deadline, mut is_grace_over) = (pin!(sleep(Duration::MAX)), false);
         while remaining.peek().is_some() || !answers.is_empty() {
+            if is_grace_over
+                && (unverified_count.load(Ordering::Relaxed) == 0
+                    || headers.iter().any(|header| self.is_recent(header)))
+            {
+                break;
+            }
             let (index, answer) = tokio::select! {
                 biased;
                 Some(answer) = answers.next() => answer,
-                () = &mut deadline => break,
+                () = &mut deadline, if !is_grace_over => {
+                    is_grace_over = true;
+                    continue;
+                }
                 slot = slots.acquire(), if remaining.peek().is_some() => {
                     answers.extend(remaining.next().map(|index| async move {
-                        let mut request = pin!(self.fetch_tip(index, level));
+                        let mut request = pin!(self.fetch_tip(index, level, unverified_count));
                         let answer = timeout(self.endpoints.get_probe_delay(), &mut request).await;
                         drop(slot);
                         (index, if let Ok(answer) = answer { answer } else { request.await })
@@ -203,9 +206,30 @@ impl Client {
         headers.into_iter().max_by_key(|header| header.height).ok_or(Error::Endpoints(errors))
     }
 
+    /// Only the wait for a higher header depends on this, so a wrong local clock changes no proof.
+    fn is_recent(&self, header: &Header) -> bool {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let age = now.saturating_sub(Duration::from_millis(self.get_slot_time_ms(header)));
+        age < self.endpoints.timing.get_default_wait_timeout()
+    }
+
+    /// `unverified_count` includes the response while its keys are downloaded.
+    async fn fetch_tip(
+        &self,
+        index: usize,
+        level: Level,
+        unverified_count: &AtomicUsize,
+    ) -> Result<Finality, Failure> {
+        let finality = self.fetch_unverified_tip(index, level).await?;
+        unverified_count.fetch_add(1, Ordering::Relaxed);
+        let result = self.fetch_keys(index, &finality, level).await;
+        unverified_count.fetch_sub(1, Ordering::Relaxed);
+        result.and_then(|()| self.check_finality(finality, None, level))
+    }
+
     /// A validator without a quorum refuses `latest`, but still serves the height that its status names.
-    async fn fetch_tip(&self, index: usize, level: Level) -> Result<Finality, Failure> {
-        let refusal = match self.fetch_finality(index, None, level).await {
+    async fn fetch_unverified_tip(&self, index: usize, level: Level) -> Result<Finality, Failure> {
+        let refusal = match self.fetch_unverified_finality(index, None, level).await {
             Err(refusal @ Failure::Refused { .. }) => refusal,
             result => return result,
         };
@@ -215,7 +239,7 @@ impl Client {
             Level::Full => status.full_height,
             Level::Saved => status.saved_height,
         };
-        self.fetch_finality(index, Some(height), level).await.or(Err(refusal))
+        self.fetch_unverified_finality(index, Some(height), level).await.or(Err(refusal))
     }
 
     /// Bisects for the lowest retained header later than `time_ms`, given that `upper` is later.

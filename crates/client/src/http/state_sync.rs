@@ -68,14 +68,14 @@ impl Client {
         let fetch_proof = async |index: usize| {
             let request =
                 self.endpoints.list[index].get(&format!("/v1/executions/{app_height}?level={level}"));
-            let proof: ExecutionProof = self.fetch_application_json(request).await?;
+            let mut proof: ExecutionProof = self.fetch_application_json(request).await?;
             if proof.app_height != app_height {
                 let actual = proof.app_height;
                 return Err(Failure::Invalid(format!(
                     "expected app_height {app_height}, received app_height {actual}"
                 )));
             }
-            self.check_execution(index, &proof, level).await.map(|()| proof)
+            self.check_execution(index, &mut proof, level).await.map(|()| proof)
         };
         self.endpoints.request_any(&fetch_proof).await
     }

@@ -74,10 +74,7 @@ impl Client {
             {
                 match self.find_expired_proof(&expected, transaction.expires_at_ms, Level::Full).await {
                     Ok(Some(proof)) => Ok(Served { value: expected, endpoint_index: proof.endpoint_index }),
-                    Err(
-                        error
-                        @ (Error::NeverIncluded { .. } | Error::UncheckedGenesis | Error::Pruned { .. }),
-                    ) => Err(error),
+                    Err(error @ (Error::NeverIncluded { .. } | Error::Pruned { .. })) => Err(error),
                     _ => Err(Error::Endpoints(errors)),
                 }
             }

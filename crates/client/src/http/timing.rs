@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiercert_types::{Genesis, MAX_SUBMISSION_EXPIRY_MS, Parameters};
+use tiercert_types::{Genesis, MAX_SUBMISSION_EXPIRY_MS, Parameters, rules::check_max_delay};
 
 const DEFAULT_BLOCK_INTERVAL_MS: u64 = 500;
 const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,12 +23,18 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(genesis: &Genesis) -> Self {
+    /// Fails if `max_delay_ms`, which the chain id does not cover, is outside the range of every chain.
+    pub fn new(genesis: &Genesis) -> Result<Self, tiercert_crypto::Error> {
+        check_max_delay(genesis.parameters.max_delay_ms).map_err(tiercert_crypto::Error::InvalidGenesis)?;
         let get_excess =
             |value_ms: u64, default_ms| Duration::from_millis(value_ms.saturating_sub(default_ms));
         let extra_delay = get_excess(genesis.parameters.max_delay_ms, Parameters::default().max_delay_ms);
         let extra_interval = get_excess(genesis.block_interval_ms, DEFAULT_BLOCK_INTERVAL_MS);
-        Self { extra_delay, extra_connect: 6 * extra_delay, extra_finality: extra_interval + 8 * extra_delay }
+        Ok(Self {
+            extra_delay,
+            extra_connect: 6 * extra_delay,
+            extra_finality: extra_interval + 8 * extra_delay,
+        })
     }
 
     /// Without it, a wait for a distant slot would submit the transaction to one more endpoint every 2 s.

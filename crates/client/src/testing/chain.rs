@@ -104,8 +104,12 @@ pub fn build_chain(block_count: Height) -> Arc<MockChain> {
 /// all keys, and epoch 3 has a new group key. Block `h` holds `build_transaction(h, 0)`. The saved certificate of an
 /// epoch's last block is of the next epoch.
 pub fn build_epoch_chain() -> Arc<MockChain> {
+    build_epoch_chain_at(GENESIS_TIME_MS)
+}
+
+pub fn build_epoch_chain_at(genesis_time_ms: u64) -> Arc<MockChain> {
     let mut first = TestChain::new(4, 1);
-    first.edit_genesis(|genesis| genesis.genesis_time_ms = GENESIS_TIME_MS);
+    first.edit_genesis(|genesis| genesis.genesis_time_ms = genesis_time_ms);
     let grown = first.create_successor(7);
     let mut unchanged = grown.clone();
     unchanged.epoch = Epoch(2);

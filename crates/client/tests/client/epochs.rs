@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tiercert_client::{
     Epoch, FollowEvent, Level, Options, Outcome, Start,
-    testing::{Behavior, MockEndpoint, build_epoch_chain, build_transaction},
+    testing::{Behavior, MockEndpoint, build_epoch_chain, build_epoch_chain_at, build_transaction},
 };
 use tokio::time::{sleep, timeout};
 
@@ -97,4 +97,14 @@ async fn a_follower_that_is_not_polled_blocks_no_download() {
     }
     timeout(LONG_TIMEOUT / 2, client.load_epochs(Epoch(3))).await.unwrap().unwrap();
     assert_eq!(follower.next_finality().await.unwrap().value.header.height, 10);
+}
+
+#[tokio::test]
+async fn a_stale_endpoint_does_not_win_while_the_handovers_of_a_current_one_arrive() {
+    let options = Options { hedge_delay: SHORT_TIMEOUT, ..get_options() };
+    let behaviors = [Behavior::NoQuorum, Behavior::DelayingEpochs(5 * SHORT_TIMEOUT)];
+    let (client, [stale, _current]) = start_endpoints(&build_epoch_chain_at(0), behaviors, options);
+    stale.set_tip_height(2);
+    let outcome = client.get_outcome(&Default::default(), 5200, Level::Full).await;
+    assert_eq!(outcome.unwrap(), Outcome::NeverIncluded { height: 11 });
 }

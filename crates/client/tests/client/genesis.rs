@@ -1,14 +1,18 @@
 //! The check of a genesis against its chain id.
 
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
 use serde_json::{Value, json};
 use tiercert_client::{
-    Client, Endpoints, Error, Genesis, GenesisCoverage, Hash, Level, Outcome, Transaction, Verifier,
+    Client, Endpoints, Error, Finality, Genesis, GenesisCoverage, Hash, Level, Outcome, Transaction,
+    Verifier, VerifyError,
     testing::{Behavior, MockEndpoint, build_chain, build_transaction},
 };
 use tiercert_crypto::testing::TestChain;
-use tiercert_types::GenesisApplication;
+use tiercert_types::{GenesisApplication, Statement};
 
-use crate::{LONG_TIMEOUT, assert_invalid, get_options, start_endpoints, tamper_with};
+use crate::{assert_invalid, get_options, start_endpoints, tamper_with};
 
 /// Leaves each validator's index, region, address and vote key.
 fn remove_validator_keys(genesis: &Genesis) -> Genesis {
@@ -66,40 +70,98 @@ fn an_edit_of_any_field_that_the_chain_id_covers_is_refused() {
     });
 }
 
-#[tokio::test]
-async fn an_unchecked_genesis_proves_an_inclusion_but_no_absence() {
-    let (chain, payment) = (build_chain(20), build_transaction(10, 0));
-    let endpoint = MockEndpoint::start(&chain, Behavior::ClaimingExpiry);
-    let mut genesis = remove_validator_keys(&chain.keys.genesis);
-    let client = Client::new(genesis.clone(), [&endpoint.url], get_options()).unwrap();
-    assert!(matches!(get_outcome(&client, &payment, Level::Full).await, Ok(Outcome::Included { .. })));
-    let result = get_outcome(&client, &build_transaction(30, 0), Level::Full).await;
-    assert!(matches!(result, Err(Error::UncheckedGenesis)), "{result:?}");
-
-    genesis.block_interval_ms *= 4;
-    let client = Client::new(genesis, [&endpoint.url], get_options()).unwrap();
-    for error in [
-        get_outcome(&client, &payment, Level::Full).await.unwrap_err(),
-        client.submit(&payment).await.unwrap_err(),
-        client.submit_and_wait(&payment, Level::Full, LONG_TIMEOUT).await.unwrap_err(),
-    ] {
-        assert!(matches!(error, Error::UncheckedGenesis), "{error}");
+#[test]
+fn a_genesis_that_cannot_be_checked_is_refused() {
+    let complete = Genesis::clone(&TestChain::new(4, 1).genesis);
+    let mut mixed = complete.to_compact();
+    mixed.validators[3].digest = None;
+    for genesis in [remove_validator_keys(&complete), mixed] {
+        assert!(Verifier::new(&genesis).is_err());
+        let error = Client::new(genesis, ["127.0.0.1:1"], get_options()).err().unwrap();
+        assert!(error.to_string().contains("chain_id cannot be checked"), "{error}");
     }
 }
 
+#[test]
+fn a_max_delay_outside_its_range_is_refused() {
+    let mut genesis = Genesis::clone(&TestChain::new(4, 1).genesis);
+    genesis.parameters.max_delay_ms = 10_001;
+    let error = Client::new(genesis, ["127.0.0.1:1"], get_options()).err().unwrap();
+    assert!(error.to_string().contains("max_delay_ms"), "{error}");
+}
+
+fn count_genesis_requests(endpoint: &MockEndpoint) -> usize {
+    endpoint.state.requests.lock().iter().filter(|(_, path, _)| path == "/v1/genesis").count()
+}
+
 #[tokio::test]
-async fn a_compact_genesis_proves_an_absence_only_with_the_group_key() {
+async fn a_compact_genesis_proves_every_level_and_is_completed_once_for_those_of_vote_keys() {
     let (chain, absent) = (build_chain(20), build_transaction(10, 7));
-    let endpoint = MockEndpoint::start(&chain, Behavior::Honest);
-    let client = Client::new(chain.keys.genesis.to_compact(), [&endpoint.url], get_options()).unwrap();
     for level in Level::ALL {
+        let endpoint = MockEndpoint::start(&chain, Behavior::Honest);
+        let client = Client::new(chain.keys.genesis.to_compact(), [&endpoint.url], get_options()).unwrap();
+        for result in join_all((1..=5).map(|height| client.get_finality(height, level))).await {
+            let finality = result.unwrap().value;
+            assert_eq!(finality, chain.get_finality(finality.header.height, level));
+        }
         assert_eq!(
             get_outcome(&client, &absent, level).await.unwrap(),
             Outcome::NeverIncluded { height: 13 }
         );
+        assert_eq!(count_genesis_requests(&endpoint), usize::from(level != Level::Full), "{level}");
     }
-    endpoint.set_behavior(tamper_with(|_, value| value["full"] = Value::Null));
-    assert_invalid(get_outcome(&client, &absent, Level::Preliminary).await, "level full is required");
+}
+
+/// The liar has the true digests and full certificates, and signs the other levels with its own vote keys.
+#[tokio::test]
+async fn forged_vote_keys_in_a_compact_genesis_prove_nothing() {
+    let (chain, mut liar) = (build_chain(3), TestChain::from_seed(4, 1, 1));
+    let mut genesis = chain.keys.genesis.to_compact();
+    for (validator, forged) in genesis.validators.iter_mut().zip(&liar.genesis.validators) {
+        validator.vote_key = forged.vote_key;
+    }
+    Arc::make_mut(&mut liar.genesis).chain_id = genesis.chain_id;
+    let mut forgery = chain.get_finality(1, Level::Saved);
+    let commit = Statement::Commit { height: forgery.header.get_height(), block_hash: forgery.block_hash };
+    forgery.preliminary = liar.sign_aggregate(&commit, 0..3_u32);
+    forgery.saved = Some(liar.certify_saved(forgery.header.get_height()));
+    let preliminary = Finality { full: None, saved: None, ..forgery.clone() };
+
+    let verifier = Verifier::new(&genesis).unwrap();
+    for (finality, level) in [(&preliminary, Level::Preliminary), (&forgery, Level::Saved)] {
+        assert_eq!(verifier.verify_finality(finality, level), Err(VerifyError::UncheckedVoteKeys(level)));
+    }
+    assert!(verifier.verify_saved(forgery.saved.as_ref().unwrap()).is_err());
+    assert_eq!(verifier.verify_finality(&forgery, Level::Preliminary), Ok(Level::Full));
+
+    let serve = |finality: Finality| {
+        tamper_with(move |path, value| {
+            if path != "/v1/genesis" {
+                *value = json!(finality);
+            }
+        })
+    };
+    let endpoint = MockEndpoint::start(&chain, serve(preliminary));
+    let client = Client::new(genesis.clone(), [&endpoint.url], get_options()).unwrap();
+    assert_invalid(client.get_finality(1, Level::Preliminary).await, "vote keys of the compact genesis");
+    assert_eq!(client.get_clock_lag(), Duration::ZERO);
+    endpoint.set_behavior(serve(forgery));
+    assert_invalid(client.get_finality(1, Level::Saved).await, "vote keys of the compact genesis");
+    assert_eq!(client.get_finality(1, Level::Full).await.unwrap().value.saved, None);
+    endpoint.set_behavior(tamper_with(move |path, value| {
+        if path == "/v1/genesis" {
+            *value = json!(genesis);
+        }
+    }));
+    assert_invalid(client.get_finality(1, Level::Saved).await, "lacks keys");
+}
+
+#[tokio::test]
+async fn a_downloaded_genesis_has_the_default_parameters() {
+    let behavior = tamper_with(|_, value| value["parameters"]["max_delay_ms"] = json!(10_000));
+    let (client, _endpoints) = start_endpoints(&build_chain(1), [behavior], get_options());
+    let served = client.get_endpoints().get_genesis(&client.get_genesis().chain_id).await.unwrap();
+    assert_eq!(served.value.parameters, Default::default());
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod identity;
 mod liveness;
 mod lookups;
 mod outcome;
+mod proof_vectors;
 mod pruning;
 mod requests;
 mod results;

@@ -16,7 +16,7 @@ pub struct KnownEpoch {
 }
 
 pub struct EpochTable {
-    chain_id: Hash,
+    pub chain_id: Hash,
     /// The trusted epoch, with its first height and its keys.
     root_epoch: Epoch,
     root_height: u64,

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tiercert_types::{Epoch, EpochProof, EpochStart, Hash, Level};
 
 use super::{Verifier, epochs::EpochTable};
@@ -13,8 +12,7 @@ impl Verifier {
     pub fn from_epoch_start(chain_id: Hash, start: &EpochStart) -> Result<Self, Error> {
         let EpochProof { epoch, group_key, vote_keys, .. } = start.to_proof();
         let keys = EpochKeys::new(chain_id, epoch, &group_key, vote_keys)?;
-        let epochs = Mutex::new(EpochTable::new(chain_id, epoch, start.get_first_height().0, keys));
-        Ok(Self { epochs })
+        Ok(Self::from_table(EpochTable::new(chain_id, epoch, start.get_first_height().0, keys)))
     }
 
     pub fn get_latest_epoch(&self) -> Epoch {
