@@ -46,7 +46,10 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
     let reply = send_request(&config.data_dir, &Request::Drain, timeout)?
         .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
     if matches!(reply, Reply::Follower) {
-        return print_line("The node is a follower, so it casts no vote, and may be stopped.");
+        return print_line(
+            "The node is a follower, so it casts no vote, and may be stopped.\n\
+             It refuses clients until `tiercert drain --undo` or a restart.",
+        );
     }
     print_line(
         "The validator is drained, and may be stopped.\n\

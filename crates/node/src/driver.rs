@@ -22,7 +22,6 @@ use crate::{
     ceremony::NodeCondition,
     completion::Completion,
     control::{ControlCommand, Reply, Request},
-    drain::DrainRequests,
     force::ForceRequests,
     node::{Channels, Node},
     peer_service::PeerService,
@@ -44,7 +43,6 @@ pub struct Driver<'a> {
     /// Present only on a development network.
     pub faults: Option<FaultInjector>,
     pub worker: Worker,
-    pub drain_requests: DrainRequests,
     pub force_requests: ForceRequests,
     pub submission_requests: SubmissionRequests,
     /// See [`Completion::EpochEnded`].
@@ -98,10 +96,9 @@ impl Driver<'_> {
         first_inputs: impl Iterator<Item = Input<PeerId>>,
     ) -> Result<Exit> {
         self.apply_epoch();
-        self.supervisor
-            .get_validator_mut()
-            .into_iter()
-            .for_each(|validator| validator.inherit_readiness(self.node.ready_until_us));
+        if let Some(validator) = self.supervisor.get_validator_mut() {
+            validator.restore_process_state(std::mem::take(&mut self.node.process_state));
+        }
         first_inputs.for_each(|input| self.handle_input(input));
         let notifier = self.node.notifier.clone();
         notifier.set_waker(self.service.network.get_waker());
@@ -119,12 +116,13 @@ impl Driver<'_> {
             self.advance();
             let validator = self.supervisor.get_validator();
             self.force_requests.send_replies(validator);
-            if let Some(input) = validator.and_then(|validator| self.drain_requests.poll_trial(validator)) {
-                self.handle_input(input);
+            if let Some(validator) = validator
+                && self.node.drain_requests.poll_result(validator.get_drain_status(), Reply::Done)
+            {
+                self.handle_input(Input::UndoDrain);
                 continue;
             }
             if validator.is_none() || self.has_epoch_ended {
-                self.drain_requests.confirm_all();
                 return Ok(if is_stopping { Exit::Stopped } else { Exit::Left });
             }
             if validator.is_some_and(Validator::is_shutdown_complete) {
@@ -172,6 +170,14 @@ impl Driver<'_> {
                     .context("the HTTP server stopped")?;
             }
             handle_batch(|| self.service.network.try_next_event().map(|event| self.handle_event(event)));
+        }
+    }
+
+    /// Ends the role. The submissions that still wait for admission are refused.
+    pub fn return_process_state(mut self) {
+        if let Some(mut validator) = self.supervisor.take_last_validator() {
+            self.submission_requests.send_replies(&mut validator);
+            self.node.process_state = validator.take_process_state();
         }
     }
 
@@ -265,8 +271,12 @@ impl Driver<'_> {
     /// A reply fails only if the operator's command has ended.
     fn handle_control_command(&mut self, ControlCommand { request, reply }: ControlCommand) {
         match request {
+            Request::Drain if let Err(error) = self.node.ceremony.check_replay() => {
+                let _ = reply.send(Err(error.to_string()));
+            }
             Request::Drain => {
-                self.drain_requests.await_trial(reply);
+                let status = self.supervisor.get_validator().map(Validator::get_drain_status);
+                self.node.drain_requests.await_result(reply, status.unwrap_or_default());
                 self.handle_input(Input::Drain);
             }
             Request::UndoDrain => {

@@ -11,7 +11,7 @@
 //! | `combine` | checks and merges threshold shares |
 //! | `ceremony` | evaluates changes of the validator set, and takes part in them |
 //! | `keys` | decodes the keys of the next epoch, once |
-//! | `http` | the client API, the operator's [`control`] socket, the gateway and a leaver's transactions |
+//! | `http` | the client API, the operator's [`control`] socket and the gateway |
 //! | `application`, `results` | execute blocks in the application, and store its results |
 //! | `results-repair` | fetches lost results from other nodes |
 //! | `allocator` | returns freed memory to the kernel |
@@ -35,7 +35,6 @@ mod next_peers;
 mod node;
 mod nonce_requests;
 mod notifier;
-mod orphans;
 mod other_peers;
 mod peer_service;
 mod peers;

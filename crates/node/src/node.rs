@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use tiercert_api::{ApplicationHost, Command, Ledger};
 use tiercert_config::{CeremonyKeys, NodeConfig};
+use tiercert_protocol::ProcessState;
 use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Health, Height, PublicKey, TransactionIndex, ValidatorIndex};
 use tokio::{
@@ -25,6 +26,7 @@ use crate::{
     clock::Clock,
     completion::Completion,
     control::{ControlCommand, ControlServer},
+    drain::DrainRequests,
     history::{find_latest_epoch_start, rebuild_transaction_index},
     log_writer::LogWriter,
     nonce_requests::NonceRequests,
@@ -64,8 +66,9 @@ pub struct Node {
     pub notifier: Arc<Notifier>,
     pub completion_sender: mpsc::Sender<Completion>,
     pub nonce_requests: NonceRequests,
-    /// The monotonic time until which the present role is ready, or 0. The next role starts with it.
-    pub ready_until_us: u64,
+    pub drain_requests: DrainRequests,
+    /// A role takes it at its start, and returns it at its end.
+    pub process_state: ProcessState,
     pub api_address: SocketAddr,
     /// That of the `http` thread.
     pub http_runtime: Handle,
@@ -136,7 +139,8 @@ impl Node {
             ceremony,
             clock: Clock::new(),
             nonce_requests: NonceRequests::default(),
-            ready_until_us: 0,
+            drain_requests: DrainRequests::default(),
+            process_state: ProcessState::default(),
             config,
             genesis,
             reader,
@@ -152,8 +156,7 @@ impl Node {
         Ok((node, Channels { commands, control_commands, completions, stop_signals }))
     }
 
-    pub fn publish_health(&mut self, health: &Health, ready_until_us: u64) {
-        self.ready_until_us = if health.not_ready_reason.is_none() { ready_until_us } else { 0 };
+    pub fn publish_health(&self, health: &Health, ready_until_us: u64) {
         self.ledger.set_health(health, self.clock.get_instant(ready_until_us));
     }
 

@@ -4,14 +4,11 @@ use anyhow::Result;
 use tiercert_protocol::{Input, Setup, Start, Supervisor};
 
 use crate::{
-    drain::DrainRequests,
     driver::{Driver, Exit},
     epochs::check_protocol_version,
     follower::{Promotion, Repairer, run_follower},
     node::{Channels, Node},
-    orphans::Orphans,
     peer_service::PeerService,
-    upstreams::Upstreams,
     worker::Worker,
 };
 
@@ -64,7 +61,6 @@ fn run_validator(
         supervisor: Supervisor::new(setup, node.clock.read()),
         sync_offset: node.log.get_last_sync_id(),
         faults: None,
-        drain_requests: DrainRequests::default(),
         force_requests: Default::default(),
         submission_requests: Default::default(),
         worker: Worker::start(info.epoch, node.completion_sender.clone())?,
@@ -75,22 +71,16 @@ fn run_validator(
     };
     let exit = driver.run(channels, first_inputs);
     repair_task.abort();
-    let transactions = Vec::from_iter(
-        driver.supervisor.into_accepted_transactions().into_iter().map(|(transaction, _)| transaction),
-    );
+    driver.return_process_state();
     if let Ok(Exit::Left) = exit {
         let next = node.ledger.get_epoch_info();
         service.epochs.find_own_index(&next).map_or(Ok(()), |_| check_protocol_version(&next))?;
         tracing::info!(
-            pending_transactions = transactions.len(),
+            pending_transactions = node.process_state.pool.get_length(),
             "this node is no validator now, and follows the chain"
         );
         node.ledger.set_validator_index(None);
         node.unindexed_heights.retain(|&height| reader.read_final(height).is_err());
-        let (transaction_index, gateway) = (node.transaction_index.clone(), service.gateway.clone());
-        let upstreams = Upstreams::new(&node.config, Some(gateway))?;
-        let orphans = Orphans { transactions, genesis, reader, transaction_index, upstreams };
-        node.http_runtime.spawn(orphans.resend_until_resolved());
     }
     exit
 }

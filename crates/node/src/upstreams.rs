@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tiercert_client::{Endpoints, Failure, Options};
+use tiercert_client::{Endpoints, Failure, ForwardError, Options};
 use tiercert_config::NodeConfig;
 use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
@@ -131,12 +131,12 @@ impl Upstreams {
         &self,
         index: usize,
         transactions: &[Transaction],
-        client: ClientId,
-    ) -> Result<Vec<Result<(), Failure>>, Failure> {
+        (client, via): (ClientId, &str),
+    ) -> Result<Vec<Result<(), Failure>>, ForwardError> {
         match self.select_upstream(index) {
             Upstream::Url(endpoints, index) => {
                 let results = endpoints
-                    .forward_batch(index, &self.chain_id, transactions, client.into(), FORWARD_TIMEOUT)
+                    .forward_batch(index, &self.chain_id, transactions, (client.into(), via), FORWARD_TIMEOUT)
                     .await?;
                 Ok(results.into_iter().map(|result| result.map(drop)).collect())
             }

@@ -30,6 +30,7 @@ use crate::{
     interface::CeremonyUpdate,
     message::{Message, Progress},
     overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
+    process_state::DrainStatus,
     recovery::Surveys,
     shutdown::RoleRelease,
     timeouts::Timeouts,
@@ -184,12 +185,14 @@ impl Drain {
     }
 
     /// A trial says nothing of another set, so it fails. A drained validator may already be stopping, and stays silent.
-    pub fn enter_epoch(mut self, outbox: &mut Outbox) -> Self {
-        if self.get_state() == Some(DrainState::Draining) {
-            self.resume_voting(DrainError::EpochEnded, outbox);
+    pub fn enter_epoch(DrainStatus { state, error }: DrainStatus, outbox: &mut Outbox) -> Self {
+        let phase = state.map(|_| Phase::Drained);
+        let mut drain = Self { phase, error, ..Self::default() };
+        outbox.is_silent = phase.is_some();
+        if state == Some(DrainState::Draining) {
+            drain.resume_voting(DrainError::EpochEnded, outbox);
         }
-        outbox.is_silent = self.phase.is_some();
-        Self { phase: self.phase, error: self.error, saved_height: self.saved_height, ..Self::default() }
+        drain
     }
 
     /// Announces a running trial to `peer`, which has sent a message and so may depend on this validator.
@@ -229,12 +232,8 @@ impl Drain {
         })
     }
 
-    /// `None` while a drain runs, and before the first one.
-    pub fn get_result(&self) -> Option<Result<(), DrainError>> {
-        match self.phase {
-            Some(Phase::Drained) => Some(Ok(())),
-            _ => self.error.map(Err),
-        }
+    pub fn get_status(&self) -> DrainStatus {
+        DrainStatus { state: self.get_state(), error: self.error }
     }
 
     /// The validator serves its clients until the trial has succeeded, so a failed trial costs them nothing.

@@ -36,6 +36,7 @@ mod nonce;
 mod nonce_relay;
 mod overlay;
 mod presigning;
+mod process_state;
 mod readiness;
 mod recovery;
 mod routing;
@@ -55,6 +56,7 @@ mod traces;
 mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
+pub use data::{Entry, Pool};
 pub use forced_handover::ForceError;
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{
@@ -70,7 +72,8 @@ pub use message::{
     Transit, VerifiedMessage,
 };
 pub use next_epoch::NextEpoch;
-pub use staleness::get_nonce_wait_us;
+pub use process_state::{DrainStatus, ProcessState};
+pub use staleness::{ReadinessBound, get_nonce_wait_us};
 pub use supervisor::{Envelope, Standby, Supervisor};
 pub use tiercert_consensus::BlockId;
 pub use time::Time;

@@ -32,7 +32,7 @@ pub struct Readiness {
     up_validators: Bitmap,
     health: Health,
     ready_until_us: u64,
-    /// What this process has shown as a follower, before it became a validator.
+    /// What this process has shown before this epoch.
     pub inherited_until_us: u64,
     /// `None` before the first quorum.
     has_quorum: Option<bool>,

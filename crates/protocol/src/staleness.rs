@@ -19,3 +19,19 @@ pub fn get_saved_lifetime_us(block_interval_ms: u64, parameters: &Parameters) ->
 pub fn get_nonce_wait_us(parameters: &Parameters) -> u64 {
     get_saved_lifetime_us(0, parameters)
 }
+
+/// The evidence that an earlier role or epoch of this process had for its readiness.
+#[derive(Clone, Copy, Default)]
+pub struct ReadinessBound {
+    /// The monotonic time until which it was ready, or 0.
+    pub(crate) until_us: u64,
+    /// The result of [`get_saved_lifetime_us`] in its epoch. A saved block covers a nonce of `until_us - lifetime_us` or later.
+    pub(crate) lifetime_us: u64,
+}
+
+impl ReadinessBound {
+    /// The monotonic time until which the evidence holds for a node whose nonces last for `lifetime_us`.
+    pub(crate) fn get_until_us(&self, lifetime_us: u64) -> u64 {
+        self.until_us.saturating_sub(self.lifetime_us.saturating_sub(lifetime_us))
+    }
+}

@@ -419,7 +419,7 @@ impl Validator {
 
     /// The result of the last [`Input::Drain`], or `None` while its trial runs.
     pub fn get_drain_result(&self) -> Option<Result<(), DrainError>> {
-        self.drain.get_result()
+        self.get_drain_status().get_result()
     }
 
     pub fn is_voting(&self) -> bool {

@@ -49,6 +49,10 @@ pub enum DrainError {
     AttestedFollower,
     #[error("the node has not evaluated the changes in its stored blocks yet: repeat the command")]
     CeremonyReplay,
+    #[error(
+        "the follower is not ready, so it cannot show that its clients' transactions are saved and that no epoch lists it"
+    )]
+    FollowerNotReady,
     #[error("the drain was cancelled")]
     Cancelled,
     #[error("the validator set changed during the trial")]

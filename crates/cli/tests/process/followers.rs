@@ -15,15 +15,23 @@ use crate::{
     },
 };
 
-struct TestFollower {
+pub struct TestFollower {
     process: Process,
-    api_url: String,
+    pub api_url: String,
     _port: PortRange,
 }
 
 /// Sets a follower up in the directory `name`, as an operator does, and starts it.
-fn start_follower(cluster: &TestCluster, name: &str, upstreams: &[String]) -> TestFollower {
-    let port = PortRange::reserve(1, None).unwrap();
+pub fn start_follower(cluster: &TestCluster, name: &str, upstreams: &[String]) -> TestFollower {
+    start_follower_on(cluster, name, upstreams, PortRange::reserve(1, None).unwrap())
+}
+
+pub fn start_follower_on(
+    cluster: &TestCluster,
+    name: &str,
+    upstreams: &[String],
+    port: PortRange,
+) -> TestFollower {
     let (address, upstreams) = (format!("127.0.0.1:{}", port.get_port(0)), upstreams.join(" "));
     cluster.workspace.run(&format!(
         "init --dir {name} --genesis genesis.json --api-address {address} --upstream {upstreams}"
@@ -46,6 +54,7 @@ fn follower_of_a_follower_serves_clients_fails_over_and_refuses_without_a_quorum
     assert_eq!((status.role, status.voting, status.quorum_margin), (Role::Follower, false, None));
     assert!(cluster.workspace.run(&format!("status --endpoint {api_url}")).contains("  follower  "));
     assert!(cluster.workspace.run("drain --config second/config.toml").contains("is a follower"));
+    cluster.workspace.run("drain --config second/config.toml --undo");
 
     cluster.processes.pause(&[0]);
     wait_for("a failover", || fetch_metric(&first.api_url, "tiercert_upstream_current{upstream=\"1\"}"));
@@ -148,18 +157,4 @@ fn devnet_runs_followers() {
     devnet.send_signal(Signal::INT);
     devnet.assert_exit(0, "");
     workspace.spawn("devnet --followers 3").assert_exit(2, "2 followers, not 3");
-}
-
-#[test]
-fn follower_of_a_drained_validator_forwards_past_stopped_upstreams() {
-    let (cluster, closed_ports) = (TestCluster::start(4), PortRange::reserve(2, None).unwrap());
-    let [first, second] = [0, 1].map(|index| format!("http://127.0.0.1:{}", closed_ports.get_port(index)));
-    let follower = start_follower(
-        &cluster,
-        "follower",
-        &[cluster.get_api_url(0), first, second, cluster.get_api_url(1)],
-    );
-    let config = cluster.processes.get_layout().validators[&0].config.display();
-    cluster.workspace.run(&format!("drain --config {config}"));
-    finalize_transaction(cluster.get_genesis(), &follower.api_url, "payment", Level::Full);
 }

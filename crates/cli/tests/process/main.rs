@@ -16,6 +16,7 @@ mod drain;
 mod emulation;
 mod followers;
 mod forced_handover;
+mod forwarding;
 mod hosts;
 mod keygen;
 mod lanes;

@@ -1,8 +1,8 @@
 //! Submission of many transactions in one request.
 
-use std::{sync::atomic::AtomicUsize, time::Duration};
+use std::time::Duration;
 
-use reqwest::{RequestBuilder, header::CONTENT_TYPE};
+use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::Deserialize;
 use tiercert_types::{
     Block, Hash, MAX_PAYLOAD_BYTES, Transaction,
@@ -12,7 +12,7 @@ use tiercert_types::{
 use super::{
     Client, Error, Failure, Served,
     error::ErrorDetail,
-    transport::{MAX_RESPONSE_BYTES, fetch_large_json},
+    transport::{MAX_RESPONSE_BYTES, check_status, read_body},
 };
 
 /// For each transaction of a batch, its id if it is accepted or final, or else the endpoint's unverified refusal.
@@ -41,16 +41,44 @@ pub(super) fn format_batch_path(chain_id: &Hash) -> String {
     format!("/v1/transactions/batch?chain_id={chain_id}")
 }
 
+/// Why a batch has no results.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForwardError {
+    /// No connection was made, so the endpoint has received nothing.
+    #[error(transparent)]
+    Unsent(Failure),
+    #[error(transparent)]
+    Sent(#[from] Failure),
+}
+
+impl From<ForwardError> for Failure {
+    fn from((ForwardError::Unsent(failure) | ForwardError::Sent(failure)): ForwardError) -> Self {
+        failure
+    }
+}
+
 /// The ids of the result are not checked.
 pub(super) async fn post_batch(
     request: RequestBuilder,
     transactions: &[Transaction],
     timeout: Duration,
-) -> Result<BatchResults, Failure> {
+) -> Result<BatchResults, ForwardError> {
     let request =
         request.header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(Block::encode_transactions(transactions));
+    let exchange = async {
+        match request.send().await {
+            Ok(response) => Ok(read_results(response, transactions).await?),
+            Err(error) if error.is_connect() => Err(ForwardError::Unsent(error.into())),
+            Err(error) => Err(ForwardError::Sent(error.into())),
+        }
+    };
+    tokio::time::timeout(timeout, exchange).await.map_err(|_| Failure::Timeout)?
+}
+
+async fn read_results(response: Response, transactions: &[Transaction]) -> Result<BatchResults, Failure> {
     let max_bytes = MAX_BATCH_RESPONSE_BYTES.min(transactions.len().max(1) * MAX_RESPONSE_BYTES);
-    let answers: Vec<Answer> = fetch_large_json(request, timeout, max_bytes, &AtomicUsize::new(0)).await?;
+    let body = read_body(check_status(response).await?, max_bytes, &[]).await?;
+    let answers: Vec<Answer> = serde_json::from_slice(&body).map_err(Failure::from_invalid)?;
     if answers.len() != transactions.len() {
         let (expected, actual) = (transactions.len(), answers.len());
         return Err(Failure::Invalid(format!("expected {expected} results, received {actual}")));

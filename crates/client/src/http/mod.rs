@@ -26,7 +26,7 @@ mod submit;
 mod timing;
 mod transport;
 
-pub use batch::{BatchResults, split_batches};
+pub use batch::{BatchResults, ForwardError, split_batches};
 pub use block::{MAX_BLOCK_JSON_BYTES, VerifiedBlock};
 pub use block_range::{BlockRange, BlockReader};
 pub use client::Client;

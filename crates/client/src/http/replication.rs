@@ -11,7 +11,7 @@ use tiercert_types::{
 
 use super::{
     Endpoints, Failure,
-    batch::{BatchResults, format_batch_path, post_batch},
+    batch::{BatchResults, ForwardError, format_batch_path, post_batch},
     transport::{fetch_json, send_request},
 };
 
@@ -61,19 +61,25 @@ impl Endpoints {
     }
 
     /// Submits one batch of the client at `client_address`, and returns the endpoint's answer for each transaction.
+    /// `via` lists the followers that it has passed.
     pub async fn forward_batch(
         &self,
         endpoint_index: usize,
         chain_id: &Hash,
         transactions: &[Transaction],
-        client_address: IpAddr,
+        (client_address, via): (IpAddr, &str),
         timeout: Duration,
-    ) -> Result<BatchResults, Failure> {
+    ) -> Result<BatchResults, ForwardError> {
         let endpoint = &self.list[endpoint_index];
-        let request =
-            endpoint.post(&format_batch_path(chain_id)).header("x-forwarded-for", client_address.to_string());
+        let request = endpoint
+            .post(&format_batch_path(chain_id))
+            .header("x-forwarded-for", client_address.to_string())
+            .header("tiercert-via", via);
         let redact_failure = |failure| endpoint.path_filter.redact_failure(failure);
-        let answers = post_batch(request, transactions, timeout).await.map_err(redact_failure)?;
+        let answers = post_batch(request, transactions, timeout).await.map_err(|error| match error {
+            ForwardError::Unsent(failure) => ForwardError::Unsent(redact_failure(failure)),
+            ForwardError::Sent(failure) => ForwardError::Sent(redact_failure(failure)),
+        })?;
         Ok(answers.into_iter().map(|answer| answer.map_err(redact_failure)).collect())
     }
 }

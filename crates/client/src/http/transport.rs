@@ -168,7 +168,10 @@ impl Endpoint {
 
 /// Sends `request`, and converts any status but 2xx to [`Failure::Refused`].
 pub(super) async fn send_request(request: RequestBuilder) -> Result<Response, Failure> {
-    let response = request.send().await?;
+    check_status(request.send().await?).await
+}
+
+pub(super) async fn check_status(response: Response) -> Result<Response, Failure> {
     let status = response.status();
     if status.is_success() {
         return Ok(response);
@@ -224,7 +227,7 @@ pub(super) async fn fetch_large_body(
     }
 }
 
-async fn read_body(
+pub(super) async fn read_body(
     mut response: Response,
     max_bytes: usize,
     counters: &[&AtomicUsize],

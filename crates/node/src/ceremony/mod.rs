@@ -102,7 +102,6 @@ impl CeremonyThread {
 
     /// Fails if a running change counts on this follower, which can run no trial. After a success, the caller must send
     /// no chunk of a later update.
-    #[expect(dead_code)]
     pub fn check_follower_stop(&self) -> Result<(), DrainError> {
         self.check_replay()?;
         match self.mailbox.state.lock().has_attested {

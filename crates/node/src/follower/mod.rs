@@ -1,11 +1,16 @@
 //! The event loop of a follower: it feeds the state machine, and sends its requests to the upstreams.
 
 mod chunks;
+mod drain;
 mod forwarding;
 mod repair;
 mod standby;
 
-use std::{future::poll_fn, pin::pin, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,11 +22,14 @@ use futures::{
 use tiercert_api::{Command, Outcome};
 use tiercert_client::Failure;
 use tiercert_protocol::{
-    Start,
+    DrainStatus, Entry, ProcessState, Start,
     follower::{Follower, FollowerInput, FollowerOutput, FollowerSetup},
     get_nonce_wait_us,
 };
-use tiercert_types::{Health, PeerId, Record, Refusal, View, development::Diagnostics};
+use tiercert_types::{
+    DrainError, DrainState, Health, Height, NotReadyReason, PeerId, Record, Refusal, View,
+    development::Diagnostics,
+};
 use tokio::{
     runtime::Builder,
     time::{MissedTickBehavior, interval, sleep_until},
@@ -30,19 +38,24 @@ use tokio::{
 pub use self::repair::Repairer;
 use self::{
     chunks::{ChunkSender, post_batch},
-    forwarding::{Forward, MAX_FORWARD_COUNT},
+    drain::{DrainCondition, advance_drain},
+    forwarding::{Answer, Batch, Forwarder, StreamKey, convert_response},
     standby::StandbyDriver,
 };
 use crate::{
     ceremony::NodeCondition,
     completion::Completion,
-    control::{Reply, Request},
+    control::{ControlCommand, Reply, Request},
     node::{Channels, Node},
     peer_service::PeerService,
     upstreams::Upstreams,
 };
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The most batches of transactions in progress. Each holds one connection to an upstream.
+const MAX_FORWARD_COUNT: usize = 1024;
+/// By how much an upstream's clock may be ahead of this node's when it calls a transaction expired.
+const MAX_CLOCK_LEAD_MS: u64 = 2500;
 
 /// What a follower passes to the validator that replaces it.
 pub struct Promotion {
@@ -73,27 +86,44 @@ pub fn run_follower(
         nonce_secret: rand::random(),
     };
     let mut follower = Follower::new(setup, node.clock.read())?;
-    follower.inherit_readiness(node.ready_until_us);
+    let ProcessState { drain, pool, readiness } = std::mem::take(&mut node.process_state);
+    follower.inherit_readiness(readiness);
+    let inherited_height = Height(node.ledger.get_status().preliminary_height);
+    let forwarder =
+        Forwarder::new(rand::random(), pool, build_context(&follower, upstreams, inherited_height));
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let mut driver = Driver {
-        inherited_height: node.ledger.get_status().preliminary_height,
+        preliminary_height: inherited_height,
+        forwarder,
+        drain,
         node,
         follower,
         upstreams,
         stream: stream::pending().boxed(),
         nonce_answers: FuturesUnordered::new(),
-        forwards: FuturesUnordered::new(),
+        forward_answers: FuturesUnordered::new(),
+        chunk_posts: FuturesUnordered::new(),
         chunk_sender: ChunkSender::default(),
         standby: service.as_deref_mut().map(|service| StandbyDriver::new(service, epoch_start.as_ref())),
     };
     let result = runtime.block_on(driver.run(channels));
     let (start, standby) = (driver.select_start(), driver.standby.take());
     let early_messages = standby.map(StandbyDriver::into_early_messages).unwrap_or_default();
-    drop(driver);
+    driver.return_process_state();
     service.into_iter().for_each(|service| service.network.leave_runtime());
     // A name resolution in progress must not delay the exit.
     runtime.shutdown_background();
     Ok(result?.then_some(Promotion { start, early_messages }))
+}
+
+fn build_context(follower: &Follower, upstreams: &Upstreams, height: Height) -> forwarding::Context {
+    forwarding::Context {
+        now: Instant::now(),
+        height,
+        current_upstream: follower.get_statistics().current_upstream,
+        upstream_count: upstreams.get_count(),
+        max_block_bytes: follower.get_epoch_info().parameters.max_block_bytes,
+    }
 }
 
 fn describe_stream_failure(failure: &Failure) -> String {
@@ -112,10 +142,13 @@ struct Driver<'a> {
     stream: BoxStream<'a, Result<Bytes, Failure>>,
     /// The rate of nonces and their timeout bound these.
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
-    forwards: FuturesUnordered<LocalBoxFuture<'a, ()>>,
+    forwarder: Forwarder,
+    forward_answers: FuturesUnordered<LocalBoxFuture<'a, (StreamKey, Vec<Answer>)>>,
+    chunk_posts: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     chunk_sender: ChunkSender,
-    /// The preliminary height of the ledger at the start of this role.
-    inherited_height: u64,
+    /// That of the ledger. The validator of this process may have published more than `follower` has received.
+    preliminary_height: Height,
+    drain: DrainStatus,
     standby: Option<StandbyDriver<'a>>,
 }
 
@@ -141,7 +174,10 @@ impl Driver<'_> {
                     None => FollowerInput::StreamClosed("it ended the stream".into()),
                 }),
                 Some(input) = self.nonce_answers.next() => self.handle_input(input),
-                Some(()) = self.forwards.next() => {}
+                Some((key, answers)) = self.forward_answers.next() => {
+                    self.forwarder.finish_batch(key, &answers, self.build_context())
+                }
+                Some(()) = self.chunk_posts.next() => {}
                 () = poll_fn(|context| self.node.notifier.poll_notification(context)) => {
                     if let Some(sync_id) = self.node.log.take_completed_sync()? {
                         self.handle_input(FollowerInput::Synced(sync_id));
@@ -153,12 +189,7 @@ impl Driver<'_> {
                     standby.handle_event(event, self.node.clock.read())
                 }
                 command = channels.commands.recv() => self.handle_command(command.context("the HTTP server stopped")?),
-                Some(command) = channels.control_commands.recv() => {
-                    let _ = command.reply.send(match command.request {
-                        Request::Drain => Ok(Reply::Follower),
-                        _ => Err("this node is a follower, so it casts no votes".into()),
-                    });
-                }
+                Some(command) = channels.control_commands.recv() => self.handle_control_command(command),
                 Some(completion) = channels.completions.recv() => self.handle_completion(completion),
                 _ = stall_timer.tick(), if self.standby.is_some() => {
                     let height = Some(self.node.reader.get_tip_height());
@@ -166,6 +197,7 @@ impl Driver<'_> {
                         && self.follower.get_not_ready_reason().is_some()
                     {
                         self.standby.iter_mut().for_each(|standby| standby.service.select_callers());
+                        self.forwarder.restart_streams(self.build_context());
                     }
                 }
                 never = &mut repairer => match never {},
@@ -176,6 +208,19 @@ impl Driver<'_> {
 
     fn handle_input(&mut self, input: FollowerInput) {
         self.follower.handle(input, self.node.clock.read());
+    }
+
+    fn build_context(&self) -> forwarding::Context {
+        build_context(&self.follower, self.upstreams, self.preliminary_height)
+    }
+
+    /// Ends the role, and with it the open batches.
+    fn return_process_state(mut self) {
+        if !self.follower.has_joined() {
+            self.forwarder.end_all_requests();
+        }
+        let (pool, readiness) = (self.forwarder.into_pool(), self.follower.get_readiness_bound());
+        self.node.process_state = ProcessState { drain: self.drain, pool, readiness };
     }
 
     fn select_start(&self) -> Start {
@@ -196,10 +241,13 @@ impl Driver<'_> {
     }
 
     fn post_own_chunks(&mut self) {
-        let Some(update) = self.node.ceremony.take_update() else { return };
+        // A node that may be about to stop must not attest.
+        let Some(update) = self.node.ceremony.take_update().filter(|_| self.drain.state.is_none()) else {
+            return;
+        };
         for batch in self.chunk_sender.select_batches(*update) {
             let upstream = self.follower.get_statistics().current_upstream + self.chunk_sender.timeout_count;
-            self.forwards.push(post_batch(self.upstreams, upstream, batch).boxed_local());
+            self.chunk_posts.push(post_batch(self.upstreams, upstream, batch).boxed_local());
         }
     }
 
@@ -208,9 +256,15 @@ impl Driver<'_> {
         // This stores and logs new damage. The repairer reads it from storage.
         self.node.damage.take_input();
         let deadline_us = self.follower.advance(self.node.clock.read());
+        let mut last_slot = None;
         while let Some(output) = self.follower.take_output() {
+            if let FollowerOutput::Preliminary { block, .. } = &output {
+                last_slot = Some(block.header.slot);
+            }
             self.execute_output(output);
         }
+        let forward_instant = self.advance_forwarder(last_slot);
+        self.update_drain();
         let Self { node, follower, .. } = self;
         // A block of an epoch without this node covers its nonce, so no earlier process has voted in a later epoch.
         if (node.log.get_state().is_lost || node.log.get_state().is_copy)
@@ -222,16 +276,87 @@ impl Driver<'_> {
         }
         node.log.flush();
         node.nonce_requests.send_replies(|| follower.take_nonce_receipt());
-        let health = Health { not_ready_reason: follower.get_not_ready_reason(), ..Health::default() };
+        let not_ready_reason =
+            self.drain.state.map(|_| NotReadyReason::Drained).or(follower.get_not_ready_reason());
+        let health = Health { not_ready_reason, drain: self.drain.state, ..Health::default() };
         node.publish_health(&health, follower.get_ready_until_us());
-        node.clock.get_wake_instant(deadline_us).into()
+        let wake_instant = node.clock.get_wake_instant(deadline_us);
+        forward_instant.unwrap_or(wake_instant).min(wake_instant).into()
+    }
+
+    /// `last_slot` is that of the last new block, if there is one. Returns the time of the next call.
+    fn advance_forwarder(&mut self, last_slot: Option<u64>) -> Option<Instant> {
+        let (context, Node { genesis, transaction_index, .. }) = (self.build_context(), &*self.node);
+        if let Some(slot) = last_slot {
+            let index = transaction_index.read();
+            let find_height = |entry: &Entry| index.get_height(&entry.id, entry.transaction.expires_at_ms);
+            self.forwarder.remove_resolved(
+                (genesis.get_slot_time_ms(slot), genesis.block_interval_ms),
+                find_height,
+                context,
+            );
+        }
+        self.forwarder.poll_timers(context);
+        // The validator that replaces this follower sends the pool itself.
+        while self.forward_answers.len() < MAX_FORWARD_COUNT
+            && !self.follower.has_joined()
+            && let Some(Batch { key, upstream, transactions, via }) = self.forwarder.start_batch(context)
+        {
+            let max_expired_ms =
+                self.node.clock.read().wall_us / 1000 + genesis.block_interval_ms + MAX_CLOCK_LEAD_MS;
+            let upstreams = self.upstreams;
+            self.forward_answers.push(Box::pin(async move {
+                let response = upstreams.forward_batch(upstream, &transactions, (key.client, &via)).await;
+                if let Err(error) = &response {
+                    tracing::debug!(upstream, %error, "an upstream did not accept a submission");
+                }
+                (key, convert_response(response, &transactions, max_expired_ms))
+            }));
+        }
+        self.forwarder.get_deadline()
+    }
+
+    fn update_drain(&mut self) {
+        if self.drain.state == Some(DrainState::Draining) {
+            let info = self.follower.get_epoch_info();
+            let epochs = self.standby.as_ref().map(|standby| &standby.service.epochs);
+            self.drain = advance_drain(DrainCondition {
+                is_member: epochs.is_some_and(|epochs| epochs.find_own_index(info).is_some()),
+                is_epoch_known: epochs.is_none() || self.follower.is_ready_by_own_nonce(),
+                ceremony_result: self.node.ceremony.check_follower_stop(),
+                is_pool_settled: self.forwarder.is_settled(self.follower.get_saved_height()),
+                not_ready_reason: self.follower.get_not_ready_reason(),
+            });
+        }
+        if self.node.drain_requests.poll_result(self.drain, Reply::Follower) {
+            self.drain = DrainStatus::default();
+        }
+    }
+
+    /// A reply fails only if the operator's command has ended.
+    fn handle_control_command(&mut self, ControlCommand { request, reply }: ControlCommand) {
+        match request {
+            Request::Drain => {
+                self.node.drain_requests.await_result(reply, self.drain);
+                self.drain = DrainStatus { state: Some(DrainState::Draining), error: None };
+            }
+            Request::UndoDrain => {
+                self.drain = DrainStatus { state: None, error: Some(DrainError::Cancelled) };
+                let _ = reply.send(Ok(Reply::Done));
+            }
+            Request::Approve(_) | Request::Force(_) => {
+                let _ = reply.send(Err("this node is a follower, so it casts no votes".into()));
+            }
+        }
     }
 
     fn execute_output(&mut self, output: FollowerOutput) {
+        let context = self.build_context();
         let (Node { log, ledger, ceremony, .. }, upstreams) = (&mut *self.node, self.upstreams);
         match output {
             FollowerOutput::OpenStream { upstream, request } => {
-                self.stream = upstreams.open_stream(upstream, request)
+                self.stream = upstreams.open_stream(upstream, request);
+                self.forwarder.restart_streams(context);
             }
             FollowerOutput::CloseStream => self.stream = stream::pending().boxed(),
             FollowerOutput::SendNonce { upstream, nonce } => {
@@ -248,14 +373,18 @@ impl Driver<'_> {
             FollowerOutput::Append(record) => log.append(record),
             FollowerOutput::Sync(sync_id) => log.request_sync(sync_id),
             // The validator of this process has published it.
-            FollowerOutput::Preliminary { block, .. } if block.header.height <= self.inherited_height => {}
+            FollowerOutput::Preliminary { block, .. }
+                if block.header.get_height() <= self.preliminary_height => {}
             FollowerOutput::Preliminary { block, aggregate } => {
+                self.preliminary_height = block.header.get_height();
                 let (is_synced, state) = (self.follower.get_not_ready_reason().is_none(), log.get_state());
                 ceremony.publish_block(
                     &block,
                     NodeCondition {
                         is_synced,
-                        has_current_log: !state.is_lost && !state.is_copy,
+                        // The next epoch then has no vote of an earlier process, whatever the log lacks.
+                        has_current_log: (!state.is_lost && !state.is_copy)
+                            || self.follower.get_first_covered_epoch().is_some(),
                         is_follower: true,
                     },
                 );
@@ -265,6 +394,7 @@ impl Driver<'_> {
             FollowerOutput::Saved(certificate) => ledger.publish_saved(certificate),
             FollowerOutput::EpochStart(start) => {
                 self.standby.iter_mut().for_each(|standby| standby.enter_epoch(&start));
+                self.forwarder.restart_streams(context);
                 ledger.publish_epoch(start)
             }
         }
@@ -272,23 +402,27 @@ impl Driver<'_> {
 
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
-        let Self { node, follower, upstreams, forwards, standby, .. } = self;
+        let context = self.build_context();
+        let Self { node, follower, upstreams, forwarder, chunk_posts, standby, drain, .. } = self;
         match command {
-            Command::Submit { submissions, reply, .. } if forwards.len() >= MAX_FORWARD_COUNT => {
-                let _ = reply.send(vec![Outcome::Refused(Refusal::Overloaded); submissions.len()]);
+            Command::Submit { submissions, reply, .. } if drain.state.is_some() => {
+                let _ = reply.send(vec![Outcome::Refused(Refusal::Syncing); submissions.len()]);
             }
             Command::Submit { submissions, client, request_body, reply } => {
-                let forward = Forward { submissions, client };
-                let (upstreams, upstream) = (*upstreams, follower.get_statistics().current_upstream);
-                forwards.push(Box::pin(async move {
-                    let _ = reply.send(forward.send_to_upstreams(upstreams, upstream).await);
-                    drop(request_body);
-                }));
+                let via = Bytes::new();
+                let reply = forwarding::Reply {
+                    sender: reply,
+                    submission_count: submissions.len(),
+                    _request_body: request_body,
+                };
+                forwarder.submit_transactions(submissions, (client, &via), reply, context);
             }
+            Command::Evict(id) => forwarder.evict_transaction(id),
             // The joiner repeats what is dropped.
-            Command::RelayChunks { .. } if forwards.len() >= MAX_FORWARD_COUNT / 2 => {}
-            Command::RelayChunks { batch, .. } => forwards
-                .push(post_batch(upstreams, follower.get_statistics().current_upstream, batch).boxed_local()),
+            Command::RelayChunks { .. } if chunk_posts.len() >= MAX_FORWARD_COUNT / 2 => {}
+            Command::RelayChunks { batch, .. } => {
+                chunk_posts.push(post_batch(upstreams, context.current_upstream, batch).boxed_local())
+            }
             Command::RelayNonce { nonce, reply } => {
                 follower.relay_nonce(nonce, node.clock.read());
                 node.nonce_requests.insert(nonce, reply, &follower.get_epoch_info().parameters);
@@ -297,7 +431,7 @@ impl Driver<'_> {
                 node.set_clock_offset_us(faults.clock_offset_us);
                 standby.iter_mut().for_each(|standby| standby.service.set_faults(faults.clone()));
             }
-            Command::ResetMaxima | Command::Evict(_) => {}
+            Command::ResetMaxima => {}
             Command::GetDiagnostics { reply } => {
                 let mut diagnostics = Diagnostics::default();
                 diagnostics.statistics.follower = Some(follower.get_statistics().clone());

@@ -1,6 +1,10 @@
 //! Fetches damaged blocks and epochs again from the upstreams and the archives, and learns from them that an epoch has ended.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiercert_config::NodeConfig;
@@ -16,6 +20,8 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A validator is stalled if it stores no block for this many block intervals, and for one [`EPOCH_CHECK_INTERVAL`].
+const STALL_INTERVAL_COUNT: u64 = 2;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Repairer {
@@ -112,13 +118,18 @@ impl Repairer {
     /// Repairs a validator's epochs. While it stores no block, this also asks the URLs and its guests whether its epoch
     /// has ended: all the peers that it knows may have left since.
     async fn watch_epochs(&self) {
-        let (mut previous_height, mut was_stalled) = (None, true);
+        let stall_duration = Duration::from_millis(STALL_INTERVAL_COUNT * self.genesis.block_interval_ms);
+        let (mut previous_height, mut progress_at, mut was_stalled) = (None, Instant::now(), true);
         for upstream in 0_usize.. {
             let (epoch, tip_height) = (self.reader.get_epoch(), self.reader.get_tip_height());
             if let Err(error) = self.repair_epoch(upstream).await {
                 tracing::debug!(upstream, "a repair failed: {error:#}");
             }
-            let is_stalled = previous_height.replace(tip_height) == Some(tip_height);
+            let has_progress = previous_height.replace(tip_height) != Some(tip_height);
+            if has_progress {
+                progress_at = Instant::now();
+            }
+            let is_stalled = !has_progress && progress_at.elapsed() >= stall_duration;
             if std::mem::replace(&mut was_stalled, is_stalled) || is_stalled {
                 let _ = self.report(Completion::Stall { is_stalled }).await;
             }

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use tiercert_client::Failure;
+use tiercert_client::{Failure, ForwardError};
 use tiercert_network::Priority;
 use tiercert_protocol::follower::gateway::{Answer, Packet, Request};
 use tiercert_types::{
@@ -169,15 +169,13 @@ impl GatewayClient {
         index: usize,
         transactions: &[Transaction],
         timeout: Duration,
-    ) -> Result<Vec<Result<(), Failure>>, Failure> {
-        match self
-            .send_request(self.allocate_key(index)?, Request::Submit(transactions.into()), timeout)
-            .await?
-        {
+    ) -> Result<Vec<Result<(), Failure>>, ForwardError> {
+        let key = self.allocate_key(index).map_err(ForwardError::Unsent)?;
+        match self.send_request(key, Request::Submit(transactions.into()), timeout).await? {
             Answer::Refusals(codes) if codes.len() == transactions.len() => {
                 Ok(codes.into_iter().map(|code| code.map(describe_refusal).map_or(Ok(()), Err)).collect())
             }
-            answer => Err(convert_to_failure(answer)),
+            answer => Err(convert_to_failure(answer).into()),
         }
     }
 }

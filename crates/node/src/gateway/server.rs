@@ -149,7 +149,7 @@ impl GatewayServer {
                     ClientId(u64::from_be_bytes(*peer.0.0.first_chunk().expect("a key has 32 bytes")));
                 let results = self
                     .own_api
-                    .forward_batch(0, &self.chain_id, &transactions, client.into(), REQUEST_TIMEOUT)
+                    .forward_batch(0, &self.chain_id, &transactions, (client.into(), ""), REQUEST_TIMEOUT)
                     .await?;
                 Answer::Refusals(results.into_iter().map(|result| result.err().map(get_code)).collect())
             }

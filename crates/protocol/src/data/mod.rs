@@ -15,7 +15,7 @@ mod tree;
 mod upload;
 
 pub use self::{
-    pool::Entry,
+    pool::{Entry, Pool},
     proposals::{Arrival, Proposals, is_scheduled},
     sealing::seal_block,
     transactions::Transactions,

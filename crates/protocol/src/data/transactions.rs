@@ -1,6 +1,6 @@
 //! Accepts the transactions of clients as fast as their [lane](super::lanes) takes them, and holds them until they are final.
 
-use tiercert_types::{Block, ClientId, Hash, Refusal, Transaction};
+use tiercert_types::{Block, ClientId, Hash, Refusal};
 
 use super::{
     admission::{AdmissionQueue, Decision},
@@ -24,7 +24,7 @@ pub struct Transactions {
     pub lanes: Lanes,
     /// What the application allows for one block.
     pub max_work: Work,
-    pool: Pool,
+    pub pool: Pool,
     queue: AdmissionQueue,
 }
 
@@ -34,14 +34,9 @@ impl Transactions {
         Self { lanes, max_work: Work::UNLIMITED, pool, queue }
     }
 
-    /// The accepted transactions that are not final, in their order.
-    pub fn list_accepted(&self) -> Vec<(Transaction, ClientId)> {
-        self.pool.iter().map(|(_, entry)| (entry.transaction.clone(), entry.client)).collect()
-    }
-
-    /// The first stream of this epoch starts with what this validator accepted in the `previous` one.
+    /// The pool moves with the [`ProcessState`](crate::ProcessState).
     pub fn continue_from(&mut self, previous: Self) {
-        (self.max_work, self.pool, self.queue) = (previous.max_work, previous.pool, previous.queue);
+        (self.max_work, self.queue) = (previous.max_work, previous.queue);
         self.lanes.continue_from(previous.lanes);
     }
 

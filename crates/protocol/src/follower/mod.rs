@@ -15,7 +15,7 @@ mod replica;
 use std::sync::Arc;
 
 use tiercert_types::{
-    Epoch, EpochInfo, Genesis, Hash, NotReadyReason,
+    Epoch, EpochInfo, Genesis, Hash, Height, NotReadyReason,
     development::FollowerStatistics,
     replication::{Frame, FrameDecoder, NonceReceipt},
 };
@@ -26,7 +26,7 @@ pub use self::{
 };
 use self::{failover::Failover, nonces::Nonces, replica::Replica};
 use crate::{
-    staleness::{get_nonce_wait_us, get_saved_lifetime_us},
+    staleness::{ReadinessBound, get_nonce_wait_us, get_saved_lifetime_us},
     time::{Time, Timers},
 };
 
@@ -45,7 +45,7 @@ pub struct Follower {
     /// When the last new block arrived.
     block_at_us: Option<u64>,
     ready_until_us: u64,
-    inherited_until_us: u64,
+    inherited_readiness: ReadinessBound,
     not_ready_reason: Option<NotReadyReason>,
     /// By upstream, the earliest time of the next warning.
     next_warning_at_us: Vec<u64>,
@@ -64,7 +64,7 @@ impl Follower {
             started_at_us: now.monotonic_us,
             block_at_us: None,
             ready_until_us: 0,
-            inherited_until_us: 0,
+            inherited_readiness: ReadinessBound::default(),
             not_ready_reason: Some(NotReadyReason::CatchingUp),
             next_warning_at_us: vec![0; upstream_count],
             statistics: FollowerStatistics {
@@ -78,9 +78,19 @@ impl Follower {
         })
     }
 
-    /// Takes the time until which the validator of this process was ready when it left the set.
-    pub fn inherit_readiness(&mut self, validator_until_us: u64) {
-        self.inherited_until_us = validator_until_us;
+    /// Takes the readiness of this process's validator, so that clients see no gap.
+    pub fn inherit_readiness(&mut self, readiness: ReadinessBound) {
+        self.inherited_readiness = readiness;
+    }
+
+    /// For the validator that replaces this follower.
+    pub fn get_readiness_bound(&self) -> ReadinessBound {
+        let until_us = if self.not_ready_reason.is_none() { self.ready_until_us } else { 0 };
+        ReadinessBound { until_us, lifetime_us: self.get_lifetime_us() }
+    }
+
+    fn get_lifetime_us(&self) -> u64 {
+        get_saved_lifetime_us(self.genesis.block_interval_ms, &self.get_epoch_info().parameters)
     }
 
     pub fn handle(&mut self, input: FollowerInput, now: Time) {
@@ -162,9 +172,8 @@ impl Follower {
     /// Does what is due, and returns the monotonic time of the next call.
     pub fn advance(&mut self, now: Time) -> u64 {
         let timers = &mut Timers::new(now);
-        let parameters = &self.replica.get_epoch_info().parameters;
-        let lifetime_us = get_saved_lifetime_us(self.genesis.block_interval_ms, parameters);
-        self.nonces.relay.lifetime_us = get_nonce_wait_us(parameters);
+        let lifetime_us = self.get_lifetime_us();
+        self.nonces.relay.lifetime_us = get_nonce_wait_us(&self.get_epoch_info().parameters);
         self.update_readiness(lifetime_us, timers);
         if self.replica.is_joining {
             return timers.get_deadline_us();
@@ -213,8 +222,9 @@ impl Follower {
             replica.get_saved_height(),
             min_issue_time_us,
         );
+        let inherited_until_us = self.inherited_readiness.get_until_us(lifetime_us);
         let ready_until_us =
-            self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us).max(self.inherited_until_us);
+            self.nonces.fresh_at_us.map_or(0, |time_us| time_us + lifetime_us).max(inherited_until_us);
         let is_fresh = !timers.poll(ready_until_us);
         let previous_until_us = std::mem::replace(&mut self.ready_until_us, ready_until_us);
         if previous_until_us < ready_until_us && is_fresh {
@@ -269,6 +279,16 @@ impl Follower {
         self.not_ready_reason
     }
 
+    /// Whether the follower is ready by a nonce of its own. No later epoch had then begun when that was issued.
+    pub fn is_ready_by_own_nonce(&self) -> bool {
+        let fresh_until_us = self.nonces.fresh_at_us.map(|time_us| time_us + self.get_lifetime_us());
+        self.not_ready_reason.is_none() && fresh_until_us == Some(self.ready_until_us)
+    }
+
+    pub fn get_saved_height(&self) -> Height {
+        self.replica.get_saved_height()
+    }
+
     /// The monotonic time at which the follower stops being ready unless a later block is saved.
     pub fn get_ready_until_us(&self) -> u64 {
         self.ready_until_us
@@ -287,5 +307,38 @@ impl Follower {
 
     pub fn get_statistics(&self) -> &FollowerStatistics {
         &self.statistics
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiercert_crypto::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn inherited_readiness_ends_by_the_bound_of_the_present_epoch() {
+        let genesis = TestChain::new(4, 1).genesis;
+        let lifetime_us = get_saved_lifetime_us(genesis.block_interval_ms, &genesis.parameters);
+        let setup = FollowerSetup {
+            genesis,
+            epoch_start: None,
+            tip: None,
+            saved: None,
+            transaction_index: Arc::default(),
+            upstream_count: 1,
+            last_sync_id: 0,
+            own_id: None,
+            nonce_secret: [0; 32],
+        };
+        let (issued_at_us, previous_lifetime_us) = (1_000_000, 80_000_000);
+        let mut follower = Follower::new(setup, Time { monotonic_us: issued_at_us, wall_us: 0 }).unwrap();
+        let until_us = issued_at_us + previous_lifetime_us;
+        follower.inherit_readiness(ReadinessBound { until_us, lifetime_us: previous_lifetime_us });
+        let readiness = [lifetime_us - 1, lifetime_us].map(|age_us| {
+            follower.advance(Time { monotonic_us: issued_at_us + age_us, wall_us: 0 });
+            follower.get_not_ready_reason().is_none()
+        });
+        assert_eq!(readiness, [true, false]);
     }
 }

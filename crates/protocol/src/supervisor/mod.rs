@@ -13,9 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tiercert_types::{
-    ClientId, EpochInfo, EpochStart, IdHasher, PeerId, Record, Transaction, ValidatorIndex,
-};
+use tiercert_types::{EpochInfo, EpochStart, IdHasher, PeerId, Record, ValidatorIndex};
 
 use self::history::HistoryServer;
 pub use self::{envelope::Envelope, standby::Standby};
@@ -73,7 +71,8 @@ pub struct Supervisor {
     replayed_inputs: VecDeque<Input<PeerId>>,
     unreachable_peers: BTreeSet<PeerId>,
     worker: Worker,
-    orphaned_transactions: Vec<(Transaction, ClientId)>,
+    /// The instance of the epoch after which this node has left the set.
+    ended_validator: Option<Validator>,
     outputs: VecDeque<Output<PeerId>>,
 }
 
@@ -96,7 +95,7 @@ impl Supervisor {
             replayed_inputs: VecDeque::new(),
             unreachable_peers: BTreeSet::new(),
             worker: Worker::Idle,
-            orphaned_transactions: Vec::new(),
+            ended_validator: None,
             outputs: VecDeque::new(),
             validator: setup.epochs.find_identity(&setup.info).map(|node| Validator::new(setup, node, now)),
         }
@@ -115,15 +114,10 @@ impl Supervisor {
         self.validator.as_mut()
     }
 
-    /// Returns the transactions that this node had accepted, and that were not final when it left the set. The driver
-    /// must pass them to a member, in this order.
-    pub fn take_orphaned_transactions(&mut self) -> Vec<(Transaction, ClientId)> {
-        std::mem::take(&mut self.orphaned_transactions)
-    }
-
-    /// As [`Self::take_orphaned_transactions`], also for a member whose driver has seen that the epoch has ended.
-    pub fn into_accepted_transactions(self) -> Vec<(Transaction, ClientId)> {
-        self.validator.map_or(self.orphaned_transactions, |validator| validator.list_accepted_transactions())
+    /// Returns the present instance, or else the one that has left the set. The driver must pass on the results of its
+    /// submissions, and its [`ProcessState`](crate::ProcessState).
+    pub fn take_last_validator(&mut self) -> Option<Validator> {
+        self.validator.take().or_else(|| self.ended_validator.take())
     }
 
     /// The bytes of a message are an [`Envelope`].
@@ -218,7 +212,7 @@ impl Supervisor {
         match node {
             Some(node) => self.validator = Some(previous.continue_in(start, node, now)),
             None => {
-                self.orphaned_transactions = previous.list_accepted_transactions();
+                self.ended_validator = Some(previous);
                 self.outputs.push_back(Output::Peers(Vec::new()));
             }
         }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tiercert_types::{ClientId, DurableState, EpochStart, Record, Transaction};
+use tiercert_types::{DurableState, EpochStart, Record};
 
 use super::Validator;
 use crate::{
+    drain::Drain,
     identity::{ChainIdentity, NodeIdentity},
     interface::{Setup, Start, SyncId},
+    process_state::{DrainStatus, ProcessState},
+    staleness::{ReadinessBound, get_saved_lifetime_us},
     time::Time,
 };
 
@@ -19,11 +22,32 @@ impl Validator {
             .then(|| self.chain.find_next_start(&self.info))?
     }
 
-    /// Takes [`Follower::get_ready_until_us`](crate::follower::Follower::get_ready_until_us) of the role that has just
-    /// ended, so that clients see no gap. A validator's bound on its preliminary height is the shorter one.
-    pub fn inherit_readiness(&mut self, follower_until_us: u64) {
-        self.readiness.inherited_until_us =
-            follower_until_us.saturating_sub(8000 * self.config.parameters.max_delay_ms);
+    pub fn get_drain_status(&self) -> DrainStatus {
+        self.drain.get_status()
+    }
+
+    fn get_saved_lifetime_us(&self) -> u64 {
+        get_saved_lifetime_us(self.config.slots.interval_ms, &self.config.parameters)
+    }
+
+    /// The instance must not advance afterwards.
+    pub fn take_process_state(&mut self) -> ProcessState {
+        let is_ready = self.readiness.get_health().not_ready_reason.is_none();
+        let until_us = if is_ready { self.get_ready_until_us() } else { 0 };
+        ProcessState {
+            drain: self.drain.get_status(),
+            pool: std::mem::take(&mut self.transactions.pool),
+            readiness: ReadinessBound { until_us, lifetime_us: self.get_saved_lifetime_us() },
+        }
+    }
+
+    /// The instance must not have advanced yet, so that its first stream starts with the oldest transaction of `pool`.
+    pub fn restore_process_state(&mut self, ProcessState { drain, pool, readiness }: ProcessState) {
+        self.drain = Drain::enter_epoch(drain, &mut self.outbox);
+        self.transactions.pool = pool;
+        // A validator's bound on its preliminary height is the shorter one.
+        let lifetime_us = self.get_saved_lifetime_us() - 8000 * self.config.parameters.max_delay_ms;
+        self.readiness.inherited_until_us = readiness.get_until_us(lifetime_us);
     }
 
     /// A saved certificate is delivered without a further effect, so one can remain after [`Validator::advance`].
@@ -36,13 +60,9 @@ impl Validator {
         self.log.reserve_sync()
     }
 
-    /// The transactions of this validator's clients that are not final, in order of arrival.
-    pub(crate) fn list_accepted_transactions(&self) -> Vec<(Transaction, ClientId)> {
-        self.transactions.list_accepted()
-    }
-
     /// Returns the instance of the epoch that begins at the result of [`Validator::find_next_start`].
-    pub(crate) fn continue_in(self, start: Arc<EpochStart>, node: NodeIdentity, now: Time) -> Self {
+    pub(crate) fn continue_in(mut self, start: Arc<EpochStart>, node: NodeIdentity, now: Time) -> Self {
+        let process_state = self.take_process_state();
         let recovery = self.agreement.get_voter().get_recovery();
         let mut durable_state = DurableState {
             is_lost: recovery.is_log_lost(),
@@ -79,7 +99,8 @@ impl Validator {
         next.executions = self.executions.enter_epoch();
         next.freshness = self.freshness.enter_epoch();
         (next.readiness, next.health, next.traces) = (self.readiness, self.health, self.traces);
-        (next.shutdown, next.drain) = (self.shutdown, self.drain.enter_epoch(&mut next.outbox));
+        next.shutdown = self.shutdown;
+        next.restore_process_state(process_state);
         next
     }
 }

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_dkg::{CeremonyStatus, Step};
@@ -123,6 +124,10 @@ impl Chain {
     /// With SIGKILL.
     pub fn kill_nodes(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|node| drop(self.processes.remove(node).expect("the node runs")));
+    }
+
+    pub fn send_signal(&self, node: usize, signal: Signal) {
+        self.processes[&node].send_signal(signal);
     }
 
     pub fn read_log(&self, node: usize) -> String {

@@ -3,6 +3,7 @@
 mod chain;
 mod dkg;
 mod pruning;
+mod roles;
 
 use std::{
     fs,

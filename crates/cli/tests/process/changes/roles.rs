@@ -1,0 +1,99 @@
+//! What a process takes along when it changes its role.
+
+use std::{thread, time::Duration};
+
+use rustix::process::Signal;
+use tiercert_types::{DrainState, Role};
+
+use super::chain::Chain;
+use crate::{
+    forwarding::{assert_final_order, submit_until_accepted},
+    support::{fetch_json, wait_for, wait_for_status},
+};
+
+#[track_caller]
+fn assert_drained_validator(chain: &Chain, node: usize) {
+    let url = chain.get_url(node);
+    let first = wait_for_status(&url, |status| (status.epoch, status.role) == (1, Role::Validator));
+    let status = wait_for_status(&url, |later| later.full_height > first.full_height + 3);
+    assert_eq!((status.drain, status.voting), (Some(DrainState::Drained), false));
+}
+
+#[test]
+fn client_keeps_its_order_at_a_node_that_joins_and_leaves() {
+    let mut chain = Chain::start();
+    chain.start_joiners_behind(&[4], &[0]);
+    let url = chain.get_url(4);
+    chain.wait_until_ready(4, Role::Follower);
+    let payloads = thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            chain.change_members(&[0, 1, 2, 3, 4], "");
+            chain.change_members(&[0, 1, 2, 3], "");
+            chain.wait_until_ready(4, Role::Follower);
+        });
+        let numbers = (0..).take_while(|_| !changes.is_finished());
+        Vec::from_iter(numbers.map(|number: u32| {
+            thread::sleep(Duration::from_millis(2));
+            submit_until_accepted(&url, &number.to_string())
+        }))
+    });
+    assert_final_order(&url, &payloads);
+}
+
+#[test]
+fn drain_that_outlasts_the_epoch_of_a_leaver_waits_for_its_transactions() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4]);
+    chain.change_members(&[0, 1, 2, 3, 4], "");
+    let url = chain.get_url(4);
+    let mut saved_height = 0;
+    let ids = Chain::submit_during(std::slice::from_ref(&url), || {
+        let mut command = chain.workspace.spawn("drain --config node-4/config.toml");
+        chain.approve_change(&[0, 1, 2, 3], "");
+        // On a busy machine, the trial may fail before the handover.
+        if !wait_for("the drain", || command.poll_exit()).success() {
+            chain.workspace.run_until_success("drain --config node-4/config.toml");
+        }
+        saved_height = wait_for_status(&url, |_| true).saved_height;
+    });
+    for id in ids {
+        let proof = fetch_json(&format!("{url}/v1/transactions/{}", id.as_str().unwrap()));
+        assert!(proof["finality"]["header"]["height"].as_u64().unwrap() <= saved_height);
+    }
+    let status = wait_for_status(&url, |status| status.role == Role::Follower && status.drain.is_some());
+    assert_eq!(status.drain, Some(DrainState::Drained));
+}
+
+#[test]
+fn drained_follower_does_not_attest_and_becomes_a_drained_validator() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4]);
+    chain.wait_until_ready(4, Role::Follower);
+    chain.workspace.run_until_success("drain --config node-4/config.toml");
+    chain.approve_change(&[0, 1, 2, 3, 4], "");
+    let status = chain.wait_for_missing_attestations(1);
+    chain.wait_for_change(4, |later| later.height > status.height + 15);
+    chain.wait_for_missing_attestations(1);
+
+    chain.approve_change(&[0, 1, 2, 3, 4], "--set min_attestations=4");
+    assert_drained_validator(&chain, 4);
+    chain.workspace.run("drain --config node-4/config.toml --undo");
+    chain.wait_for_next_epoch(&[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn drained_validator_that_learns_of_a_handover_from_an_upstream_stays_drained() {
+    let mut chain = Chain::start();
+    chain.start_joiners_behind(&[4, 5, 6], &[0]);
+    chain.kill_nodes(&[3]);
+    chain.edit_file(3, "config.toml", |text| format!("upstreams = ['{}']\n{text}", chain.get_url(4)));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.workspace.run_until_success("drain --config node-3/config.toml");
+    chain.send_signal(3, Signal::STOP);
+    chain.approve_change(&[3, 4, 5, 6], "--set min_attestations=3");
+    wait_for_status(&chain.get_url(4), |status| status.epoch == 1 && status.voting);
+    chain.kill_nodes(&[0, 1, 2]);
+    chain.send_signal(3, Signal::CONT);
+    assert_drained_validator(&chain, 3);
+}

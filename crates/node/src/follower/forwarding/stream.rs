@@ -1,0 +1,412 @@
+//! One client's pending transactions, and their way to one upstream at a time.
+//!
+//! Invariant: an upstream gets a transaction only after it has answered for all earlier ones, or together with them. So
+//! each upstream holds a prefix, and any merge of prefixes keeps the order.
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tiercert_api::{Outcome, Outcomes};
+use tiercert_protocol::Entry;
+use tiercert_types::{
+    Hash, Height, Refusal, Transaction,
+    batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH},
+};
+use tokio::sync::oneshot;
+
+use super::{answer::Answer, route::Route};
+
+/// It is below the default timeout of a submission, and allows two upstreams that time out.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
+/// A request that has waited this long behind a working upstream is an overload, as at a validator.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+/// After each round in which all upstreams have failed, the delay grows by this much, for up to `MAX_DELAY_COUNT` rounds.
+const ROUND_DELAY: Duration = Duration::from_millis(250);
+const MAX_DELAY_COUNT: usize = 8;
+/// A validator that restarts loses its pool, and refuses submissions for longer than this.
+const MIN_RESTART_DURATION: Duration = Duration::from_millis(250);
+/// An upstream may lie, so up to this many are asked for a transaction that they reject.
+const MAX_REJECTION_COUNT: usize = 3;
+/// The memory of an entry beyond its encoding, and that of an empty stream.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+const STREAM_OVERHEAD_BYTES: usize = 1024;
+
+/// Numbers the entries of all streams in order of arrival, from 1.
+pub type EntryId = u64;
+
+/// The state of the follower.
+#[derive(Clone, Copy)]
+pub struct Context {
+    pub now: Instant,
+    /// The preliminary height.
+    pub height: Height,
+    /// The upstream that serves the blocks.
+    pub current_upstream: usize,
+    pub upstream_count: usize,
+    pub max_block_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Delivery {
+    /// No upstream has it, unless the open batch holds it. It stays only while a request waits for it.
+    Unsent,
+    Unknown,
+    Accepted,
+}
+
+pub struct Slot {
+    pub entry_id: EntryId,
+    pub entry: Entry,
+    delivery: Delivery,
+    /// The number of times that the waiting requests list it.
+    waiter_count: usize,
+    inserted_at_height: Height,
+    is_evicted: bool,
+}
+
+/// The reply to one command, of which the stream has taken a prefix.
+pub struct Reply {
+    pub sender: oneshot::Sender<Outcomes>,
+    pub submission_count: usize,
+    /// Its part of `max_request_bytes` accounts for a request whose transactions were all in the stream before.
+    pub _request_body: Bytes,
+}
+
+struct Request {
+    /// An entry that has left the stream meanwhile is final.
+    entry_ids: Vec<EntryId>,
+    reply: Reply,
+    arrived_at: Instant,
+    failed_upstreams: BTreeSet<usize>,
+    rejection_count: usize,
+}
+
+pub struct Stream {
+    pub route: Route,
+    /// In order of `entry_id`.
+    slots: VecDeque<Slot>,
+    entry_ids: HashMap<Hash, EntryId>,
+    memory_bytes: usize,
+    requests: VecDeque<Request>,
+    upstream: usize,
+    /// `upstream` has answered for the entries up to this one.
+    answered_id: EntryId,
+    answered_at: Instant,
+    /// The entries of the batch that awaits its answer.
+    open_batch: Vec<EntryId>,
+    /// Where the stream starts again after that answer.
+    next_upstream: Option<usize>,
+    started_at_height: Height,
+    retry_at: Option<Instant>,
+    /// The batches in a row that have failed.
+    failure_count: usize,
+    /// The stalls since a transaction was last final in time.
+    stall_count: u32,
+}
+
+fn get_memory_bytes(entry: &Entry) -> usize {
+    entry.transaction.get_encoded_size() + ENTRY_OVERHEAD_BYTES
+}
+
+impl Stream {
+    pub fn new(context: Context) -> Self {
+        Self {
+            route: Route::default(),
+            slots: VecDeque::new(),
+            entry_ids: HashMap::new(),
+            memory_bytes: STREAM_OVERHEAD_BYTES,
+            requests: VecDeque::new(),
+            upstream: context.current_upstream,
+            answered_id: 0,
+            answered_at: context.now,
+            open_batch: Vec::new(),
+            next_upstream: None,
+            started_at_height: context.height,
+            retry_at: None,
+            failure_count: 0,
+            stall_count: 0,
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn iter_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter()
+    }
+
+    pub fn find_entry_id(&self, id: &Hash) -> Option<EntryId> {
+        self.entry_ids.get(id).copied()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.slots.is_empty() && self.requests.is_empty() && self.open_batch.is_empty()
+    }
+
+    /// Whether [`Self::start_batch`] has work.
+    pub fn is_sendable(&self) -> bool {
+        self.open_batch.is_empty()
+            && self.retry_at.is_none()
+            && self.slots.back().is_some_and(|slot| slot.entry_id > self.answered_id)
+    }
+
+    /// The time of the next [`Self::poll_timers`].
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let timeout_at = self.requests.front().map(|request| request.arrived_at + REQUEST_TIMEOUT);
+        timeout_at.into_iter().chain(self.retry_at).min()
+    }
+
+    fn find_slot(&mut self, entry_id: EntryId) -> Option<&mut Slot> {
+        let index = self.slots.binary_search_by_key(&entry_id, |slot| slot.entry_id).ok()?;
+        self.slots.get_mut(index)
+    }
+
+    fn get_delivery(&mut self, entry_id: EntryId) -> Delivery {
+        let is_open = self.open_batch.binary_search(&entry_id).is_ok();
+        let delivery = self.find_slot(entry_id).map_or(Delivery::Accepted, |slot| slot.delivery);
+        if is_open { delivery.max(Delivery::Unknown) } else { delivery }
+    }
+
+    pub fn insert_entry(&mut self, entry_id: EntryId, entry: Entry, delivery: Delivery, context: Context) {
+        assert!(self.slots.back().is_none_or(|last| last.entry_id < entry_id), "entry ids must increase");
+        self.memory_bytes += get_memory_bytes(&entry);
+        self.entry_ids.insert(entry.id, entry_id);
+        let inserted_at_height = context.height;
+        self.slots.push_back(Slot {
+            entry_id,
+            entry,
+            delivery,
+            waiter_count: 0,
+            inserted_at_height,
+            is_evicted: false,
+        });
+    }
+
+    /// The submissions of `reply` after `entry_ids` are refused as an overload.
+    pub fn add_request(&mut self, entry_ids: Vec<EntryId>, reply: Reply, context: Context) {
+        let mut is_accepted = true;
+        for &entry_id in &entry_ids {
+            let slot = self.find_slot(entry_id).expect("the entries of a new request are in the stream");
+            (slot.waiter_count, slot.is_evicted) = (slot.waiter_count + 1, false);
+            if slot.delivery != Delivery::Accepted {
+                (is_accepted, self.answered_id) = (false, self.answered_id.min(entry_id - 1));
+            }
+        }
+        let (arrived_at, failed_upstreams) = (context.now, BTreeSet::new());
+        let request = Request { entry_ids, reply, arrived_at, failed_upstreams, rejection_count: 0 };
+        if is_accepted {
+            self.send_reply(request, Refusal::Overloaded);
+        } else {
+            self.requests.push_back(request);
+            self.retry_at = None;
+        }
+    }
+
+    /// Only the unsent entries after the last one that may have left are refused. The stream keeps the others.
+    fn send_reply(&mut self, Request { entry_ids, reply, .. }: Request, refusal: Refusal) {
+        let last_kept =
+            entry_ids.iter().rposition(|&entry_id| self.get_delivery(entry_id) != Delivery::Unsent);
+        let convert_entry = |(index, entry_id)| {
+            let Some(slot) = self.find_slot(entry_id) else { return Outcome::Accepted };
+            slot.waiter_count -= 1;
+            if Some(index) > last_kept {
+                return Outcome::Refused(refusal);
+            }
+            slot.delivery = slot.delivery.max(Delivery::Unknown);
+            if slot.delivery == Delivery::Accepted { Outcome::Accepted } else { Outcome::Unknown }
+        };
+        let mut outcomes = Vec::from_iter(entry_ids.into_iter().enumerate().map(convert_entry));
+        outcomes.resize(reply.submission_count, Outcome::Refused(Refusal::Overloaded));
+        // It fails only if the client has gone.
+        let _ = reply.sender.send(outcomes);
+    }
+
+    /// Replies to the requests that are accepted, and to those for which `is_ended` holds.
+    fn end_requests(&mut self, refusal: Refusal, mut is_ended: impl FnMut(&mut Request) -> bool) {
+        let mut has_refusals = false;
+        for mut request in std::mem::take(&mut self.requests) {
+            let is_accepted = request.entry_ids.iter().all(|&id| self.get_delivery(id) == Delivery::Accepted);
+            if is_accepted || is_ended(&mut request) {
+                has_refusals |= !is_accepted;
+                self.send_reply(request, refusal);
+            } else {
+                self.requests.push_back(request);
+            }
+        }
+        if has_refusals {
+            self.remove_slots(|slot| slot.delivery == Delivery::Unsent && slot.waiter_count == 0);
+        }
+    }
+
+    pub fn end_all_requests(&mut self, refusal: Refusal) {
+        self.end_requests(refusal, |_| true);
+    }
+
+    /// For a stream whose entries all move into the pool of this node's validator.
+    pub fn accept_all_requests(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.delivery = Delivery::Accepted);
+        self.end_requests(Refusal::NoUpstream, |_| unreachable!("every entry is accepted"));
+    }
+
+    fn remove_slots(&mut self, mut is_removed: impl FnMut(&mut Slot) -> bool) {
+        self.slots.retain_mut(|slot| {
+            let is_removed = is_removed(slot);
+            if is_removed {
+                self.memory_bytes -= get_memory_bytes(&slot.entry);
+                self.entry_ids.remove(&slot.entry.id);
+            }
+            !is_removed
+        });
+        if self.slots.capacity() > 4 * self.slots.len().max(1) {
+            self.slots.shrink_to_fit();
+            self.entry_ids.shrink_to_fit();
+        }
+    }
+
+    /// Starts again at the oldest entry, with `upstream`.
+    pub fn restart(&mut self, upstream: usize, context: Context) {
+        if self.open_batch.is_empty() {
+            (self.upstream, self.answered_id) = (upstream % context.upstream_count, 0);
+            self.started_at_height = context.height;
+        } else {
+            self.next_upstream = Some(upstream);
+        }
+    }
+
+    pub fn poll_timers(&mut self, now: Instant) {
+        self.retry_at.take_if(|retry_at| *retry_at <= now);
+        let is_overdue = |request: &Request| request.arrived_at + REQUEST_TIMEOUT <= now;
+        if self.requests.front().is_some_and(is_overdue) {
+            self.end_requests(Refusal::NoUpstream, |request| is_overdue(request));
+        }
+    }
+
+    /// Returns the upstream and the transactions of the next batch, which [`Self::finish_batch`] must end.
+    pub fn start_batch(&mut self, context: Context) -> Option<(usize, Vec<Transaction>)> {
+        if self.failure_count == 0
+            && let Some(request) = self.requests.front()
+            && request.arrived_at + MAX_QUEUE_DELAY <= context.now
+        {
+            self.end_all_requests(Refusal::Overloaded);
+        }
+        // Only the stream of blocks shows the restart of an upstream.
+        if self.upstream != context.current_upstream && self.answered_at + MIN_RESTART_DURATION <= context.now
+        {
+            self.answered_id = 0;
+        }
+        let first_index = self.slots.partition_point(|slot| slot.entry_id <= self.answered_id);
+        // A message to a peer's gateway is limited by the size of a block.
+        let (max_bytes, mut byte_count) = (MAX_BATCH_BYTES.min(context.max_block_bytes), 0);
+        let slots = self.slots.range(first_index..).take(MAX_BATCH_LENGTH).take_while(|slot| {
+            let is_first = byte_count == 0;
+            byte_count += slot.entry.transaction.get_encoded_size();
+            is_first || byte_count <= max_bytes
+        });
+        let transactions: Vec<_>;
+        (self.open_batch, transactions) =
+            slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
+        (!transactions.is_empty()).then_some((self.upstream, transactions))
+    }
+
+    pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
+        let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
+        assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
+        for (&entry_id, answer) in entry_ids.iter().zip(answers) {
+            let delivery = match answer {
+                Answer::Accepted => Delivery::Accepted,
+                Answer::Unknown => Delivery::Unknown,
+                Answer::Rejected | Answer::Overloaded | Answer::Unavailable => Delivery::Unsent,
+            };
+            self.find_slot(entry_id).into_iter().for_each(|slot| slot.delivery = slot.delivery.max(delivery));
+        }
+        // The upstream has passed an unknown entry on if it has accepted a later one.
+        let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);
+        let gap = answers.iter().enumerate().find(|&(index, answer)| match answer {
+            Answer::Accepted | Answer::Rejected => false,
+            Answer::Unknown => Some(index) > last_accepted,
+            Answer::Overloaded | Answer::Unavailable => true,
+        });
+        let answered_ids = &entry_ids[..gap.map_or(entry_ids.len(), |(index, _)| index)];
+        self.answered_id = answered_ids.last().copied().unwrap_or(self.answered_id);
+        self.answered_at = context.now;
+        let has_failed = match gap {
+            Some((_, Answer::Overloaded)) => {
+                // The other upstreams feed the same blocks, and a later request may depend on a refused one.
+                self.end_all_requests(Refusal::Overloaded);
+                self.retry_at = Some(context.now + OVERLOAD_DELAY);
+                false
+            }
+            Some(_) => {
+                self.end_requests(Refusal::NoUpstream, |request| {
+                    request.failed_upstreams.insert(upstream);
+                    request.failed_upstreams.len() >= context.upstream_count
+                });
+                true
+            }
+            None => self.count_rejections(context),
+        };
+        self.failure_count = if has_failed { self.failure_count + 1 } else { 0 };
+        if has_failed && self.requests.is_empty() && self.failure_count.is_multiple_of(context.upstream_count)
+        {
+            let round_count = MAX_DELAY_COUNT.min(self.failure_count / context.upstream_count);
+            self.retry_at = Some(context.now + ROUND_DELAY * round_count as u32);
+        }
+        let next_upstream = self.next_upstream.take().filter(|&next| !has_failed || next != upstream);
+        if let Some(next) = next_upstream.or(has_failed.then_some(upstream + 1)) {
+            self.restart(next, context);
+        }
+    }
+
+    /// Returns whether the upstream has answered for all of a request without accepting it, and another one is to be asked.
+    fn count_rejections(&mut self, context: Context) -> bool {
+        let (answered_id, upstream, mut needs_failover) = (self.answered_id, self.upstream, false);
+        self.end_requests(Refusal::NoUpstream, |request| {
+            if request.entry_ids.iter().any(|&entry_id| entry_id > answered_id) {
+                return false;
+            }
+            request.failed_upstreams.insert(upstream);
+            request.rejection_count += 1;
+            let is_ended = request.failed_upstreams.len() >= context.upstream_count
+                || request.rejection_count >= MAX_REJECTION_COUNT;
+            needs_failover |= !is_ended;
+            is_ended
+        });
+        needs_failover
+    }
+
+    /// Removes what is final, evicted, or too old for a block after `slot_time_ms`. An upstream may accept a transaction and
+    /// drop it, so the stream moves on if one has waited for `stall_block_count` blocks, which doubles each time.
+    pub fn remove_resolved(
+        &mut self,
+        (slot_time_ms, stall_block_count): (u64, u64),
+        mut is_final: impl FnMut(&Entry) -> bool,
+        is_evicted: impl Fn(&Hash) -> bool,
+        context: Context,
+    ) {
+        let mut is_any_in_time = false;
+        self.remove_slots(|slot| {
+            let is_final = is_final(&slot.entry);
+            is_any_in_time |= is_final && context.height < slot.inserted_at_height + stall_block_count;
+            slot.is_evicted |= is_evicted(&slot.entry.id);
+            let is_expired = slot.entry.transaction.expires_at_ms <= slot_time_ms;
+            is_final || (slot.waiter_count == 0 && (is_expired || slot.is_evicted))
+        });
+        self.end_requests(Refusal::NoUpstream, |_| false);
+        if is_any_in_time {
+            self.stall_count = 0;
+        }
+        let timeout_block_count = stall_block_count << self.stall_count;
+        if let Some(oldest) = self.slots.front()
+            && self.next_upstream.is_none()
+            && oldest.inserted_at_height.max(self.started_at_height) + timeout_block_count <= context.height
+        {
+            self.stall_count += 1;
+            self.restart(self.upstream + 1, context);
+        }
+    }
+}
