@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiercert_application::Origin;
 use tiercert_dkg::ChunkBatch;
 use tiercert_types::{
-    ClientId, Hash, Refusal, Transaction,
+    ClientId, Hash, Outcome, Submission,
     development::{Diagnostics, Faults},
     replication::NonceReceipt,
 };
@@ -14,7 +15,7 @@ use tokio::{
         mpsc::{self, error::SendTimeoutError},
         oneshot,
     },
-    time::{Instant, timeout_at},
+    time::timeout,
 };
 
 use crate::error::{ApiError, ErrorCode, Result};
@@ -22,45 +23,7 @@ use crate::error::{ApiError, ErrorCode, Result};
 /// How long a full channel is treated as a burst rather than as overload.
 const SEND_TIMEOUT: Duration = Duration::from_millis(250);
 /// The least time that the protocol thread gets for a reply.
-const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A transaction whose size and expiry have been checked.
-#[derive(Debug)]
-pub struct Submission {
-    pub id: Hash,
-    pub transaction: Transaction,
-    /// From CheckTx, or 0 without it.
-    pub gas_wanted: u64,
-}
-
-/// What became of one [`Submission`].
-///
-/// The pool holds a transaction that is not refused until it is final, has expired or is [evicted](Command::Evict).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outcome {
-    Accepted,
-    /// The command has neither added the transaction to the pool nor passed it on to anybody, and never will.
-    Refused(Refusal),
-    /// Another node may have the transaction, but none has confirmed that.
-    Unknown,
-}
-
-impl Outcome {
-    pub(crate) fn into_result(self) -> Result<()> {
-        match self {
-            Self::Accepted => Ok(()),
-            Self::Refused(refusal) => Err(refusal.into()),
-            Self::Unknown => Err(ErrorCode::Timeout
-                .with_message("no validator has confirmed the transaction; the outcome is unknown")),
-        }
-    }
-}
-
-impl From<std::result::Result<(), Refusal>> for Outcome {
-    fn from(admission: std::result::Result<(), Refusal>) -> Self {
-        admission.map_or_else(Self::Refused, |()| Self::Accepted)
-    }
-}
+pub(crate) const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One outcome for each [`Submission`] of a command.
 pub type Outcomes = Vec<Outcome>;
@@ -73,6 +36,8 @@ pub enum Command {
     Submit {
         submissions: Vec<Submission>,
         client: ClientId,
+        /// The `tiercert-via` header of the request, or empty.
+        via: Bytes,
         /// Its part of `max_request_bytes` accounts for `submissions`, also if the client has gone.
         request_body: Bytes,
         reply: oneshot::Sender<Outcomes>,
@@ -96,6 +61,16 @@ pub enum Command {
     },
 }
 
+impl Command {
+    pub(crate) fn build_submit(
+        submissions: Vec<Submission>,
+        origin: Origin,
+    ) -> (Self, oneshot::Receiver<Outcomes>) {
+        let (Origin { client, via, request_body }, (reply, outcomes)) = (origin, oneshot::channel());
+        (Self::Submit { submissions, client, via, request_body, reply }, outcomes)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct CommandSender(pub mpsc::Sender<Command>);
 
@@ -109,41 +84,12 @@ impl CommandSender {
         })
     }
 
-    /// Sends a command and awaits its reply until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later.
-    pub async fn call<T>(
-        &self,
-        deadline: Instant,
-        build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
-    ) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
-        self.send(build_command(sender)).await?;
-        wait_for_reply("the protocol thread", deadline, receiver).await
-    }
-
     pub async fn get_diagnostics(&self) -> Result<Diagnostics> {
-        self.call(Instant::now(), |reply| Command::GetDiagnostics { reply }).await
-    }
-}
-
-/// Like [`wait_for_reply`], for a [`Command::Submit`] of `count` transactions.
-pub(crate) async fn wait_for_outcomes(
-    count: usize,
-    deadline: Instant,
-    reply: oneshot::Receiver<Outcomes>,
-) -> Outcomes {
-    let outcomes = wait_for_reply("the protocol thread", deadline, reply).await;
-    outcomes.unwrap_or_else(|_| vec![Outcome::Unknown; count])
-}
-
-/// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later. `sender` is for the message of a timeout.
-pub(crate) async fn wait_for_reply<T>(
-    sender: &str,
-    deadline: Instant,
-    reply: oneshot::Receiver<T>,
-) -> Result<T> {
-    match timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), reply).await {
-        Ok(reply) => reply.map_err(|_| ApiError::from_shutdown()),
-        Err(_) => Err(ErrorCode::Timeout
-            .with_message(format!("{sender} did not reply in time; the outcome is unknown"))),
+        let (reply, diagnostics) = oneshot::channel();
+        self.send(Command::GetDiagnostics { reply }).await?;
+        let diagnostics = timeout(MIN_REPLY_TIMEOUT, diagnostics)
+            .await
+            .map_err(|_| ErrorCode::Timeout.with_message("the protocol thread did not reply in time"))?;
+        diagnostics.map_err(|_| ApiError::from_shutdown())
     }
 }

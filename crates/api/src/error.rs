@@ -1,5 +1,7 @@
 //! The JSON form of every error response.
 
+use std::borrow::Cow;
+
 use axum::{
     Json,
     extract::rejection::{PathRejection, QueryRejection},
@@ -55,9 +57,15 @@ impl ErrorCode {
         matches!(self, Self::Overloaded | Self::NoQuorum | Self::Syncing)
     }
 
-    pub fn with_message(self, message: impl Into<String>) -> ApiError {
+    pub fn with_message(self, message: impl Into<Cow<'static, str>>) -> ApiError {
         ApiError {
-            error: ErrorDetail { code: self, message: message.into(), check: None, earliest_height: None },
+            error: ErrorDetail {
+                code: self,
+                message: message.into(),
+                check: None,
+                earliest_height: None,
+                submitted: false,
+            },
         }
     }
 }
@@ -73,13 +81,18 @@ pub(crate) struct ApiError {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub(crate) struct ErrorDetail {
     code: ErrorCode,
-    message: String,
+    #[schema(value_type = String)]
+    message: Cow<'static, str>,
     /// Present if the application has rejected the transaction. It proves nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
     check: Option<Box<CheckRejection>>,
     /// With `pruned`: the lowest height that the node has.
     #[serde(skip_serializing_if = "Option::is_none")]
     earliest_height: Option<u64>,
+    /// True if the error ends the wait for a transaction that the request has passed on or found in a block.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    submitted: bool,
 }
 
 /// The response of CheckTx.
@@ -93,6 +106,24 @@ struct CheckRejection {
 impl ApiError {
     pub fn from_shutdown() -> Self {
         ErrorCode::Syncing.with_message("the validator is shutting down")
+    }
+
+    /// For a transaction that may become final although no step has confirmed that.
+    pub fn from_unknown_outcome() -> Self {
+        ErrorCode::Timeout.with_message("the transaction was not confirmed in time; the outcome is unknown")
+    }
+
+    /// Replaces a code that would claim that neither this transaction nor a later one was passed on.
+    pub fn remove_refusal(self) -> Self {
+        match self.error.code.is_transient() {
+            true => ErrorCode::Timeout.with_message(format!("{self}; the outcome is unknown")),
+            false => self,
+        }
+    }
+
+    pub fn mark_submitted(mut self) -> Self {
+        self.error.submitted = self.error.code.is_transient();
+        self
     }
 
     pub fn get_text_length(&self) -> usize {

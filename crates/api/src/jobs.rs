@@ -15,7 +15,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::error::{ErrorCode, Result};
+use crate::error::{ApiError, ErrorCode, Result};
 
 /// How long a read without a timeout of its own may be queued: half of the clients' shortest request timeout.
 pub(crate) const MAX_READ_DELAY: Duration = Duration::from_secs(2);
@@ -53,18 +53,20 @@ impl JobQueue {
         max_delay: Duration,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let build_refusal = || {
-            let (name, max_delay_ms) = (self.name, max_delay.as_millis());
-            ErrorCode::Overloaded
-                .with_message(format!("the queue of {name} takes more than {max_delay_ms} ms"))
-        };
-        let job_count = Arc::strong_count(&self.worker) as u64 - 1;
-        if Duration::from_micros(job_count.saturating_mul(self.mean_duration_us.load(Relaxed))) > max_delay {
-            return Err(build_refusal());
-        }
-        let worker =
-            timeout(max_delay, self.worker.clone().lock_owned()).await.map_err(|_| build_refusal())?;
-        self.start_job(worker, job).await
+        self.check_delay(Arc::strong_count(&self.worker) - 1, max_delay)?;
+        let worker = timeout(max_delay, self.worker.clone().lock_owned()).await;
+        self.start_job(worker.map_err(|_| self.build_refusal(max_delay))?, job).await
+    }
+
+    /// Fails if `job_count` jobs are expected to take longer than `max_delay`.
+    pub fn check_delay(&self, job_count: usize, max_delay: Duration) -> Result<()> {
+        let delay_us = (job_count as u64).saturating_mul(self.mean_duration_us.load(Relaxed));
+        if Duration::from_micros(delay_us) > max_delay { Err(self.build_refusal(max_delay)) } else { Ok(()) }
+    }
+
+    pub fn build_refusal(&self, max_delay: Duration) -> ApiError {
+        let (name, max_delay_ms) = (self.name, max_delay.as_millis());
+        ErrorCode::Overloaded.with_message(format!("the queue of {name} takes more than {max_delay_ms} ms"))
     }
 
     async fn start_job<T: Send + 'static>(

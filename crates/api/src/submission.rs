@@ -2,23 +2,22 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::Deserialize;
-use tiercert_types::{ClientId, Hash, MAX_PAYLOAD_BYTES, Refusal, Transaction};
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep, timeout_at},
-};
+use tiercert_application::Origin;
+use tiercert_types::{ClientId, Hash, Level, MAX_PAYLOAD_BYTES, Outcome, Refusal, Submission, Transaction};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
 use crate::{
-    command::{Command, Outcome, Submission, wait_for_outcomes},
-    error::{ErrorCode, Result},
+    command::{Command, MIN_REPLY_TIMEOUT},
+    error::{ApiError, ErrorCode, Result},
     ledger::{Ledger, Lookup},
     progress::Progress,
     state::ApiState,
 };
 
+/// The time in which a protocol thread that is not ready refuses its waiting submissions, unless it is blocked.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The time for a reply of the protocol thread or a storage read that a wait always gets, whatever its `timeout_ms`.
 pub(crate) const MIN_WAIT_DURATION: Duration = Duration::from_millis(250);
 
@@ -96,75 +95,170 @@ impl Standing {
     }
 }
 
-/// Returns the result of CheckTx and of the admission for each of `submissions`.
-pub(crate) async fn submit_to_pool(
-    api: &ApiState,
-    submissions: Vec<Submission>,
-    client: ClientId,
-    request_body: Bytes,
-    deadline: Instant,
-) -> Result<Vec<Result<()>>> {
-    let call = async {
-        match &api.application {
-            // No Commit would end the check's hold on the sender's nonce.
-            Some(host) if api.ledger.is_execution_stalled() => {
-                host.ensure_ready().and(Err(Refusal::Overloaded.into()))
-            }
-            Some(host) => {
-                let keys =
-                    Vec::from_iter(submissions.iter().map(|own| (own.id, own.transaction.expires_at_ms)));
-                let results = host
-                    .submit_transactions(submissions, client, request_body, &api.commands, deadline)
-                    .await?;
-                // CheckTx rejects a resent transaction whose first copy was executed while the check waited.
-                let progress = api.ledger.get_progress();
-                let accept_if_final = |(result, (id, expires_at_ms)): (Result<()>, _)| {
-                    result.or_else(|error| {
-                        match api.ledger.find_transaction(&progress, &id, Some(expires_at_ms)) {
-                            Ok(Lookup::Found(_)) => Ok(()),
-                            _ => Err(error),
-                        }
-                    })
-                };
-                Ok(results.into_iter().zip(keys).map(accept_if_final).collect())
-            }
-            None => {
-                let (count, (reply, outcomes)) = (submissions.len(), oneshot::channel());
-                api.commands.send(Command::Submit { submissions, client, request_body, reply }).await?;
-                let outcomes = wait_for_outcomes(count, deadline, outcomes).await;
-                Ok(outcomes.into_iter().map(Outcome::into_result).collect())
-            }
+/// A transaction that no step has refused yet.
+pub(crate) struct Candidate {
+    pub id: Hash,
+    pub expires_at_ms: u64,
+    pub standing: Standing,
+}
+
+impl Candidate {
+    /// Fails unless the pool has accepted the transaction, or only the blocks decide it.
+    pub fn check_outcome(&self, outcome: Result<Outcome>) -> Result<()> {
+        match outcome? {
+            Outcome::Refused(refusal) => Err(refusal.into()),
+            Outcome::Unknown if self.standing == Standing::New => Err(ApiError::from_unknown_outcome()),
+            Outcome::Accepted | Outcome::Unknown => Ok(()),
         }
-    };
-    // Only a protocol thread that is blocked leaves this time to listen for publications.
-    let refusal = async {
-        sleep(MIN_WAIT_DURATION).await;
-        api.waits.wait_for_refusal().await
-    };
-    tokio::select! {
-        biased;
-        reply = call => reply,
-        error = refusal => Err(error),
     }
 }
 
-/// For a `standing` that [needs inclusion](Standing::needs_inclusion): succeeds once a block holds the transaction.
-pub(crate) async fn confirm_inclusion(
+/// Returns the result of CheckTx and of the admission for each of `submissions`. An error or a refusal means that the
+/// request has passed the transaction on to nobody.
+///
+/// Once the protocol thread or the application has the transactions, only its reply can refuse them.
+pub(crate) async fn submit_to_pool(
     api: &ApiState,
-    id: Hash,
-    expires_at_ms: u64,
-    standing: Standing,
-    mut deadline: Instant,
-) -> Result<()> {
-    if standing == Standing::Late {
-        deadline = deadline.min(Instant::now() + api.ledger.clock.expiry_grace_period);
+    submissions: Vec<Submission>,
+    origin: Origin,
+    deadline: Instant,
+) -> Vec<Result<Outcome>> {
+    let count = submissions.len();
+    let Some(host) = &api.application else {
+        let (command, reply) = Command::build_submit(submissions, origin);
+        if let Err(error) = api.commands.send(command).await {
+            return vec![Err(error); count];
+        }
+        let reply = async { Some(reply.await.ok()?.into_iter().map(Ok).collect()) };
+        return wait_for_outcomes(api, count, deadline, reply).await;
+    };
+    let keys = Vec::from_iter(submissions.iter().map(|own| (own.id, own.transaction.expires_at_ms)));
+    let mut results = match host.submit_transactions(&api.ledger, submissions, origin) {
+        Ok(reply) => wait_for_outcomes(api, count, deadline, reply).await,
+        Err(error) => return vec![Err(error); count],
+    };
+    // CheckTx may reject a resent transaction whose first copy has become final meanwhile.
+    let is_rejected =
+        |result: &Result<_>| result.as_ref().is_err_and(|error| !error.get_code().is_transient());
+    let progress = api.ledger.get_progress();
+    for (result, (id, expires_at_ms)) in
+        results.iter_mut().zip(keys).filter(|(result, _)| is_rejected(result))
+    {
+        if let Ok(Lookup::Found(_)) = api.ledger.find_transaction(&progress, &id, Some(expires_at_ms)) {
+            *result = Ok(Outcome::Accepted);
+        }
     }
-    let _slot = api.open_waits.reserve(1)?;
-    let inclusion = api.waits.wait_for_inclusion(id, Some(expires_at_ms), deadline);
-    let result = timeout_at(deadline, inclusion).await.map_err(|_| {
-        ErrorCode::Timeout.with_message(format!(
-            "transaction {id} is past its expires_at_ms, but a block may hold it; the outcome is unknown"
-        ))
-    })?;
-    result.map(drop)
+    results
+}
+
+/// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later, but not long after the node stops being ready.
+async fn wait_for_outcomes(
+    api: &ApiState,
+    count: usize,
+    deadline: Instant,
+    reply: impl Future<Output = Option<Vec<Result<Outcome>>>>,
+) -> Vec<Result<Outcome>> {
+    let loss_of_readiness = async {
+        // Most replies come before this, and need no listener for publications.
+        sleep(MIN_WAIT_DURATION).await;
+        api.waits.wait_for_refusal().await;
+        sleep(REFUSAL_TIMEOUT).await;
+    };
+    let outcomes = tokio::select! {
+        biased;
+        outcomes = timeout_at(deadline.max(Instant::now() + MIN_REPLY_TIMEOUT), reply) => outcomes.ok().flatten(),
+        () = loss_of_readiness => None,
+    };
+    outcomes.unwrap_or_else(|| vec![Ok(Outcome::Unknown); count])
+}
+
+/// Replaces each of `candidates` that [needs inclusion](Standing::needs_inclusion) with an error, unless a block holds
+/// it by `deadline`. A late one is in the pool, and so gets no refusal.
+pub(crate) async fn confirm_inclusions(
+    api: &ApiState,
+    candidates: &mut [Result<Candidate>],
+    client: ClientId,
+    deadline: Instant,
+) {
+    let late_deadline = deadline.min(Instant::now() + api.ledger.clock.expiry_grace_period);
+    search_evicted(api, candidates, client, deadline).await;
+    let wait = timeout_at(late_deadline, wait_for_late(api, candidates)).await;
+    if let Err(error) = wait.unwrap_or_else(|_| Err(build_inclusion_timeout())) {
+        let error = error.remove_refusal();
+        list_candidates(candidates, Standing::Late).for_each(|(result, _)| *result = Err(error.clone()));
+    }
+}
+
+fn build_inclusion_timeout() -> ApiError {
+    ErrorCode::Timeout.with_message(
+        "the transaction is past its expires_at_ms, but a block may hold it; the outcome is unknown",
+    )
+}
+
+/// Iterates over those with `standing`, each with its id and expiry.
+fn list_candidates(
+    candidates: &mut [Result<Candidate>],
+    standing: Standing,
+) -> impl Iterator<Item = (&mut Result<Candidate>, (Hash, u64))> {
+    candidates.iter_mut().filter_map(move |result| {
+        let candidate = result.as_ref().ok().filter(|candidate| candidate.standing == standing)?;
+        let key = (candidate.id, candidate.expires_at_ms);
+        Some((result, key))
+    })
+}
+
+async fn search_evicted(
+    api: &ApiState,
+    candidates: &mut [Result<Candidate>],
+    client: ClientId,
+    deadline: Instant,
+) {
+    let (results, keys): (Vec<_>, Vec<_>) = list_candidates(candidates, Standing::Evicted).unzip();
+    if keys.is_empty() {
+        return;
+    }
+    let progress = api.ledger.get_progress();
+    let heights =
+        api.waits.search.find_heights(&keys, progress.get_height(Level::Preliminary), client, deadline);
+    for ((result, (id, expires_at_ms)), height) in results.into_iter().zip(&keys).zip(heights.await) {
+        let confirmation = height.and_then(|height| match height {
+            Some(_) => Ok(()),
+            None => progress.ensure_includable(id, Some(*expires_at_ms)).and(Err(build_inclusion_timeout())),
+        });
+        if let Err(error) = confirmation {
+            *result = Err(error);
+        }
+    }
+}
+
+/// Returns once each late one of `candidates` is final or has an error. All share one of `max_waits`.
+async fn wait_for_late(api: &ApiState, candidates: &mut [Result<Candidate>]) -> Result<()> {
+    let mut slot = None;
+    loop {
+        let (progress, mut is_pending) = (api.ledger.get_progress(), false);
+        for (result, (id, expires_at_ms)) in list_candidates(candidates, Standing::Late) {
+            let is_final =
+                api.ledger.find_transaction(&progress, &id, Some(expires_at_ms)).and_then(|lookup| {
+                    match lookup {
+                        Lookup::Found(_) => Ok(true),
+                        Lookup::Absent => {
+                            progress.ensure_includable(&id, Some(expires_at_ms)).map(|()| false)
+                        }
+                        Lookup::Evicted => Err(build_inclusion_timeout()),
+                    }
+                });
+            match is_final {
+                Ok(true) => *result = Ok(Candidate { id, expires_at_ms, standing: Standing::Final }),
+                Ok(false) => is_pending = true,
+                Err(error) => *result = Err(error.remove_refusal()),
+            }
+        }
+        if !is_pending {
+            return Ok(());
+        }
+        if slot.is_none() {
+            slot = Some(api.open_waits.reserve(1)?);
+        }
+        api.waits.wait_for_height(progress.get_height(Level::Preliminary) + 1, Level::Preliminary).await?;
+    }
 }

@@ -1,7 +1,8 @@
 //! Reads request bodies within `max_request_bytes`.
 //!
 //! Memory is reserved as bytes arrive. When it runs out, the incomplete bodies that have received nothing for the
-//! longest time are discarded, so an upload that stalls takes no memory from the others.
+//! longest time are discarded, so an upload that stalls takes no memory from the others. One that progresses is
+//! discarded only for a client that holds no more memory.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -12,12 +13,13 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use tiercert_types::{Limits, MAX_PAYLOAD_BYTES, batch::MAX_BATCH_BYTES};
-use tokio::time::timeout;
+use tiercert_types::{ClientId, Limits, MAX_PAYLOAD_BYTES, batch::MAX_BATCH_BYTES};
+use tokio::time::{Instant, timeout};
 
 use crate::{
-    budget::{Budget, Reservation, attach_guard},
+    budget::attach_guard,
     error::{ErrorCode, Result},
+    request_memory::{Lease, RequestMemory, compute_submission_cost},
 };
 
 /// The largest payload in hex, and room for the JSON around it.
@@ -25,17 +27,20 @@ const MAX_BODY_BYTES: usize = 2 * MAX_PAYLOAD_BYTES + 4096;
 /// A refused body is discarded up to this size. Closing the socket instead could destroy the response.
 const MAX_DISCARDED_BYTES: usize = 16 << 20;
 
-type Buffer = (Vec<u8>, Reservation);
+/// A body that has received nothing for this long is discarded for any other.
+const STALL_DURATION: Duration = Duration::from_secs(1);
+
+type Buffer = (Vec<u8>, Lease);
 
 #[derive(Default)]
 struct IncompleteBodies {
-    /// By the sequence number of their latest data.
-    buffers: BTreeMap<u64, Buffer>,
+    /// By the sequence number of their latest data, and with its time.
+    buffers: BTreeMap<u64, (Buffer, Instant)>,
     next_sequence_number: u64,
 }
 
 pub(crate) struct Uploads {
-    pub budget: Arc<Budget>,
+    pub memory: Arc<RequestMemory>,
     timeout_ms: u64,
     incomplete: Mutex<IncompleteBodies>,
 }
@@ -70,11 +75,38 @@ impl BodyKind {
 
 impl Uploads {
     pub fn new(limits: &Limits) -> Self {
-        let budget = Budget::new("bytes of request bodies", limits.max_request_bytes);
-        Self { budget, timeout_ms: limits.io_timeout_ms, incomplete: Mutex::default() }
+        let memory = RequestMemory::new(limits.max_request_bytes);
+        Self { memory, timeout_ms: limits.io_timeout_ms, incomplete: Mutex::default() }
     }
 
-    /// The body of the result counts against the budget until it is dropped.
+    /// Returns `body`, which from now on accounts for the `transaction_count` transactions in it and for `added_bytes`.
+    pub fn charge_submission(
+        &self,
+        body: Bytes,
+        client: ClientId,
+        transaction_count: usize,
+        added_bytes: usize,
+    ) -> Result<Bytes> {
+        match compute_submission_cost(body.len(), transaction_count) - body.len() + added_bytes {
+            0 => Ok(body),
+            byte_count => {
+                let mut lease = self.memory.create_lease(client);
+                self.extend_lease(&mut lease, byte_count)?;
+                Ok(attach_guard(body, lease))
+            }
+        }
+    }
+
+    fn extend_lease(&self, lease: &mut Lease, byte_count: usize) -> Result<()> {
+        while let Err(error) = lease.add_bytes(byte_count) {
+            if !self.discard_stalest_buffer(self.memory.get_client_bytes(lease.client)) {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// The body of the result counts against `max_request_bytes` until it is dropped.
     pub async fn buffer_request(&self, parts: Parts, body: Body) -> Result<Request<Body>> {
         let kind =
             if parts.uri.path() == "/v1/transactions/batch" { BodyKind::Batch } else { BodyKind::Other };
@@ -85,18 +117,18 @@ impl Uploads {
             MAX_DISCARDED_BYTES
         };
         kind.ensure_length(body.size_hint().lower().try_into().unwrap_or(usize::MAX), max_length)?;
-        let timeout_ms = self.timeout_ms;
-        let bytes = timeout(Duration::from_millis(timeout_ms), self.read_body(body, kind)).await.map_err(
-            |_| {
-                ErrorCode::Timeout
-                    .with_message(format!("the request body did not arrive within {timeout_ms} ms"))
-            },
-        )??;
+        let (timeout_ms, client) = (self.timeout_ms, parts.extensions.get().copied().unwrap_or_default());
+        let bytes = timeout(Duration::from_millis(timeout_ms), self.read_body(body, kind, client))
+            .await
+            .map_err(|_| {
+            ErrorCode::Timeout.with_message(format!("the request body did not arrive within {timeout_ms} ms"))
+        })??;
         Ok(Request::from_parts(parts, bytes.into()))
     }
 
-    async fn read_body(&self, mut body: Body, kind: BodyKind) -> Result<Bytes> {
-        let (mut length, mut upload) = (0, Ok(self.store_buffer((Vec::new(), self.budget.reserve(0)?))));
+    async fn read_body(&self, mut body: Body, kind: BodyKind, client: ClientId) -> Result<Bytes> {
+        let (mut length, mut upload) =
+            (0, Ok(self.store_buffer((Vec::new(), self.memory.create_lease(client)))));
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
                 ErrorCode::InvalidRequest.with_message(format!("the request body is incomplete: {error}"))
@@ -109,21 +141,27 @@ impl Uploads {
                 .and(upload)
                 .and_then(|upload| upload.append_data(data));
         }
-        let (bytes, reservation) = upload?.take_buffer()?;
-        Ok(attach_guard(bytes.into(), reservation))
+        let (bytes, lease) = upload?.take_buffer()?;
+        Ok(attach_guard(bytes.into(), lease))
     }
 
     fn store_buffer(&self, buffer: Buffer) -> Upload<'_> {
         let mut incomplete = self.incomplete.lock();
         let sequence_number = incomplete.next_sequence_number;
         incomplete.next_sequence_number += 1;
-        incomplete.buffers.insert(sequence_number, buffer);
+        incomplete.buffers.insert(sequence_number, (buffer, Instant::now()));
         Upload { uploads: self, sequence_number }
     }
 
-    /// Returns `false` if no incomplete body holds memory.
-    fn discard_stalest_buffer(&self) -> bool {
-        self.incomplete.lock().buffers.extract_if(.., |_, (bytes, _)| !bytes.is_empty()).next().is_some()
+    /// Returns `false` if no body can be discarded for a client that holds `client_bytes`.
+    fn discard_stalest_buffer(&self, client_bytes: usize) -> bool {
+        let now = Instant::now();
+        let is_discardable = |_: &u64, ((bytes, lease), data_time): &mut (Buffer, Instant)| {
+            !bytes.is_empty()
+                && (now - *data_time >= STALL_DURATION
+                    || self.memory.get_client_bytes(lease.client) >= client_bytes)
+        };
+        self.incomplete.lock().buffers.extract_if(.., is_discardable).next().is_some()
     }
 }
 
@@ -135,21 +173,24 @@ struct Upload<'a> {
 
 impl Upload<'_> {
     fn take_buffer(&self) -> Result<Buffer> {
-        self.uploads.incomplete.lock().buffers.remove(&self.sequence_number).ok_or_else(|| {
-            ErrorCode::Overloaded
-                .with_message("the request body stalled, and was discarded at the limit of max_request_bytes")
-        })
+        self.uploads
+            .incomplete
+            .lock()
+            .buffers
+            .remove(&self.sequence_number)
+            .map(|(buffer, _)| buffer)
+            .ok_or_else(|| {
+                ErrorCode::Overloaded.with_message(
+                    "the request body stalled, and was discarded at the limit of max_request_bytes",
+                )
+            })
     }
 
     fn append_data(self, data: &[u8]) -> Result<Self> {
-        let (mut bytes, mut reservation) = self.take_buffer()?;
-        while let Err(error) = reservation.grow(data.len()) {
-            if !self.uploads.discard_stalest_buffer() {
-                return Err(error);
-            }
-        }
+        let (mut bytes, mut lease) = self.take_buffer()?;
+        self.uploads.extend_lease(&mut lease, data.len())?;
         bytes.extend_from_slice(data);
-        Ok(self.uploads.store_buffer((bytes, reservation)))
+        Ok(self.uploads.store_buffer((bytes, lease)))
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tiercert_types::{Hash, Height, Level, NotReadyReason};
+use tiercert_types::{ClientId, Hash, Height, Level, NotReadyReason};
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
@@ -172,6 +172,7 @@ impl Waits {
         &self,
         id: Hash,
         expires_at_ms: Option<u64>,
+        client: ClientId,
         deadline: Instant,
     ) -> Result<(Height, Option<usize>)> {
         let _listener = self.ledger.add_listener(Level::Preliminary);
@@ -183,7 +184,13 @@ impl Waits {
                 (Lookup::Found(height), _) => Some(height),
                 (Lookup::Evicted, Some(expires_at_ms)) => {
                     self.search
-                        .find_height(id, expires_at_ms, progress.get_height(Level::Preliminary), deadline)
+                        .find_height(
+                            id,
+                            expires_at_ms,
+                            progress.get_height(Level::Preliminary),
+                            client,
+                            deadline,
+                        )
                         .await?
                 }
                 _ => None,

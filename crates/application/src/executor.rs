@@ -14,7 +14,6 @@ use crate::{
     block::BlockJob,
     error::{Failure, compare_execution},
     handshake::Position,
-    mempool::Mempool,
     shared::Shared,
     status::{ExecutionCost, Phase, RECENT_COST_COUNT, Status},
 };
@@ -22,7 +21,7 @@ use crate::{
 pub(crate) struct Executor<'a> {
     pub shared: &'a Arc<Shared>,
     pub connection: &'a mut Connection,
-    pub mempool: &'a Mutex<Mempool>,
+    pub check_lock: &'a Mutex<()>,
     pub position: Position,
     pub ignored_updates: IgnoredUpdates,
 }
@@ -95,11 +94,10 @@ impl Executor<'_> {
 
         // Rule 4.
         let response_timeout = shared.options.response_timeout;
-        let mempool = timeout(response_timeout, self.mempool.lock()).await;
-        let mut mempool =
-            mempool.map_err(|_| Failure::Timeout { call: "CheckTx", timeout: response_timeout })?;
+        let guard = timeout(response_timeout, self.check_lock.lock()).await;
+        let _guard = guard.map_err(|_| Failure::Timeout { call: "CheckTx", timeout: response_timeout })?;
         let retain_height = self.commit_block().await?;
-        mempool.apply_commit(&input, &std::mem::take(&mut shared.withdrawn_ids.lock()));
+        shared.check_queue.lock().apply_commit(&input);
 
         let cost = ExecutionCost {
             app_height,

@@ -10,11 +10,10 @@ use std::{
 use bytes::Bytes;
 use tiercert_types::{
     ApplicationEvent, ApplicationStatus, Execution, ExecutionProof, ExecutionVote, Hash, ResultProof,
-    SUCCESS_CODE, Transaction, TransactionResult, UnverifiedResult, build_results_tree, merkle,
+    SUCCESS_CODE, Submission, TransactionResult, UnverifiedResult, build_results_tree, merkle,
 };
 use tokio::{
     sync::{
-        Semaphore,
         mpsc::{self, error::TrySendError},
         oneshot, watch,
     },
@@ -26,19 +25,16 @@ use crate::{
         Request, Response,
         messages::{RequestListSnapshots, RequestLoadSnapshotChunk, RequestQuery, ResponseQuery, Snapshot},
     },
-    error::{CheckError, RequestError, ResultsError},
-    interface::{Node, Options, Progress},
-    mempool::{Check, Entry, Reply},
+    checks::serve_submissions,
+    error::{RequestError, ResultsError},
+    interface::{Node, Options, Origin, Progress},
+    request::SubmissionResult,
     results_log::{Record, ResultsLog},
     shared::Shared,
     status::Status,
     supervisor::{Call, Queues, Supervisor},
 };
 
-/// The memory of the transactions between their submission and their execution: four of the largest blocks.
-const MAX_MEMPOOL_BYTES: usize = 64 << 20;
-/// The memory of a transaction beside its payload.
-const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// How long a stop waits for the Commit of the open block, after which an application can serve the node's next process.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// The `info` of a result from another node.
@@ -50,7 +46,6 @@ const FETCHED_RESULT_INFO: &str = "omitted: fetched from another node";
 pub struct Application {
     shared: Arc<Shared>,
     queues: watch::Receiver<Option<Queues>>,
-    mempool_bytes: Arc<Semaphore>,
     /// The thread stops when the sender is dropped.
     thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
@@ -64,11 +59,17 @@ impl Application {
             io::Error::new(error.kind(), format!("cannot create {}: {error}", directory.display()))
         })?;
         let status = watch::Sender::new(Status { progress, ..Status::default() });
-        let shared =
-            Arc::new(Shared { options, node, results_log, status, withdrawn_ids: Default::default() });
+        let shared = Arc::new(Shared {
+            options,
+            node,
+            results_log,
+            status,
+            check_queue: Default::default(),
+            request_added: Default::default(),
+            queue_changed: Default::default(),
+        });
         let (queue_sender, queues) = watch::channel(None);
-        let supervisor =
-            Supervisor { shared: shared.clone(), queues: queue_sender, mempool: Default::default() };
+        let supervisor = Supervisor { shared: shared.clone(), queues: queue_sender };
         let (stop_sender, stop_receiver) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .thread_name("results")
@@ -88,13 +89,12 @@ impl Application {
                 tokio::select! {
                     biased;
                     () = wait_for_stop => {}
-                    () = supervisor.supervise_application() => {}
+                    _ = async { tokio::join!(supervisor.supervise_application(), serve_submissions(&supervisor.shared)) } => {}
                 }
             });
             runtime.shutdown_timeout(STOP_TIMEOUT);
         })?;
-        let mempool_bytes = Arc::new(Semaphore::new(MAX_MEMPOOL_BYTES));
-        Ok(Self { shared, queues, mempool_bytes, thread: Some((stop_sender, thread)) })
+        Ok(Self { shared, queues, thread: Some((stop_sender, thread)) })
     }
 
     /// Reports that [`Node`] can read the blocks and executions up to `progress`.
@@ -126,31 +126,23 @@ impl Application {
         self.shared.status.subscribe()
     }
 
-    /// Calls `on_outcome` exactly once, with the `gas_wanted` of an accepted transaction. `on_outcome` must not block.
+    /// Passes those of `submissions` that CheckTx accepts to [`Node::submit_transactions`], and returns a result for each.
     ///
-    /// Acceptances are reported in the order of the calls, in which the node must forward the transactions. An accepted
+    /// The transactions of one client keep the order of the calls, and none follows a refused one of its request. A
+    /// rejection is reported only after the Commit of a block whose slot is at or after `min_slot_time_ms`. A pooled
     /// transaction is rechecked after each block until it is executed, expires or is [evicted](Node::evict_transaction).
-    pub fn check_transaction(
+    /// Dropping the receiver changes none of that.
+    pub fn submit_transactions(
         &self,
-        id: Hash,
-        transaction: Transaction,
-        on_outcome: impl FnOnce(Result<u64, CheckError>) + Send + 'static,
-    ) {
-        self.shared.withdrawn_ids.lock().remove(&id);
-        let mut reply = Reply(Some(Box::new(on_outcome)));
-        let byte_count = u32::try_from(transaction.payload.len() + ENTRY_OVERHEAD_BYTES).unwrap_or(u32::MAX);
-        match (self.get_ready_queues(), self.mempool_bytes.clone().try_acquire_many_owned(byte_count)) {
-            (Ok(queues), Ok(permit)) => {
-                drop(queues.checks.send(Check { entry: Entry { id, transaction, _permit: permit }, reply }))
-            }
-            (Ok(_), Err(_)) => reply.send(Err(RequestError::Overloaded.into())),
-            (Err(error), _) => reply.send(Err(error.into())),
-        }
-    }
-
-    /// Ends the rechecks of an accepted transaction that the node has refused, unless it is checked again.
-    pub fn withdraw_transaction(&self, id: Hash) {
-        self.shared.withdrawn_ids.lock().insert(id);
+        submissions: Vec<Submission>,
+        origin: Origin,
+        min_slot_time_ms: u64,
+    ) -> oneshot::Receiver<Vec<SubmissionResult>> {
+        let (reply, results) = oneshot::channel();
+        self.shared.check_queue.lock().add_request(submissions, origin, min_slot_time_ms, reply);
+        self.shared.request_added.notify_one();
+        self.shared.queue_changed.notify_one();
+        results
     }
 
     /// A query of height 0 needs a ready application, and first waits until that has executed the stored blocks. With

@@ -2,7 +2,12 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use tiercert_types::{ApplicationCounters, Block, Execution, GenesisApplication, Hash, TransportKey};
+use bytes::Bytes;
+use tiercert_types::{
+    ApplicationCounters, Block, ClientId, Execution, GenesisApplication, Hash, Outcome, Submission,
+    TransportKey,
+};
+use tokio::sync::oneshot;
 
 use crate::{abci::Address, genesis::ApplicationGenesis, process::ApplicationCommand};
 
@@ -61,11 +66,32 @@ pub enum ReadError {
     Pruned,
 }
 
+/// The request that a submission belongs to.
+#[derive(Clone, Debug, Default)]
+pub struct Origin {
+    pub client: ClientId,
+    /// The request's `tiercert-via` header, or empty.
+    pub via: Bytes,
+    /// Its part of `max_request_bytes` accounts for the request's transactions, also if the client has gone.
+    pub request_body: Bytes,
+}
+
 /// A validator or follower. The reads may block, and ask only for heights within the reported [`Progress`].
 pub trait Node: Send + Sync + 'static {
     fn read_block(&self, app_height: u64) -> Result<ApplicationBlock, ReadError>;
 
     fn read_certified_execution(&self, app_height: u64) -> Result<Execution, ReadError>;
+
+    fn get_block_interval(&self) -> Duration;
+
+    /// Passes `submissions` to the pool in order, and refuses all after a refused one. It must not block.
+    ///
+    /// If the sender is dropped, their outcomes are unknown.
+    fn submit_transactions(
+        &self,
+        submissions: Vec<Submission>,
+        origin: Origin,
+    ) -> oneshot::Receiver<Vec<Outcome>>;
 
     /// The transaction `id` has failed a recheck, so the node stops forwarding it. It must not block.
     fn evict_transaction(&self, id: Hash);

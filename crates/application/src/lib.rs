@@ -10,11 +10,15 @@
 //! 3. Results are durable before Commit, and are offered for a vote only after it.
 //! 4. No CheckTx is in flight during Commit, and every recheck precedes the next new check.
 //! 5. Execution stops at a result that differs from the certified one, and no such result is served.
+//! 6. A rejection is reported only if the check state had every block that could be final when the request arrived, and
+//!    no transaction that the pool had refused by then.
 
 #![forbid(unsafe_code)]
 
 pub mod abci;
 mod block;
+mod check_queue;
+mod checks;
 mod error;
 mod executor;
 mod genesis;
@@ -23,6 +27,7 @@ mod handshake;
 mod interface;
 mod mempool;
 mod process;
+mod request;
 mod restore;
 mod results_log;
 mod shared;
@@ -34,8 +39,9 @@ pub mod testing;
 pub use error::{CheckError, RequestError, ResultsError};
 pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
-pub use interface::{ApplicationBlock, Node, Options, Progress, ReadError};
+pub use interface::{ApplicationBlock, Node, Options, Origin, Progress, ReadError};
 pub use process::{ApplicationCommand, CommandError};
+pub use request::SubmissionResult;
 pub use restore::{RestoreError, Restorer};
 pub use status::{ExecutionCost, Status};
 pub use tiercert_types::ApplicationState;

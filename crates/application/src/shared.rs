@@ -1,12 +1,17 @@
 //! The state that the application's thread shares with the callers.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tiercert_types::{Execution, Hash};
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tiercert_types::Execution;
+use tokio::{
+    sync::{Notify, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
 
 use crate::{
+    check_queue::CheckQueue,
     error::Failure,
     interface::{ApplicationBlock, Node, Options, Progress, ReadError},
     results_log::ResultsLog,
@@ -21,8 +26,11 @@ pub(crate) struct Shared {
     pub node: Arc<dyn Node>,
     pub results_log: ResultsLog,
     pub status: watch::Sender<Status>,
-    /// The accepted transactions that the next Commit removes from the mempool.
-    pub withdrawn_ids: Mutex<HashSet<Hash>>,
+    pub check_queue: Mutex<CheckQueue>,
+    /// Wakes [`serve_checks`](crate::checks::serve_checks).
+    pub request_added: Notify,
+    /// Wakes [`serve_submissions`](crate::checks::serve_submissions).
+    pub queue_changed: Notify,
 }
 
 impl Shared {

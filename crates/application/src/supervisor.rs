@@ -9,10 +9,10 @@ use tokio::{
 
 use crate::{
     abci::{Connection, Request, Response},
-    error::Failure,
+    checks::serve_checks,
+    error::{Failure, RequestError},
     executor::Executor,
     handshake::perform_handshake,
-    mempool::{Check, Mempool, serve_checks},
     process::ApplicationProcess,
     shared::Shared,
     status::Phase,
@@ -37,8 +37,6 @@ pub(crate) struct Call {
 /// The queues of one set of connections. They close when it fails, which answers every request in them.
 #[derive(Clone)]
 pub(crate) struct Queues {
-    /// Each entry holds a permit, which bounds the queue.
-    pub checks: mpsc::UnboundedSender<Check>,
     pub queries: mpsc::Sender<Call>,
     pub snapshots: mpsc::Sender<Call>,
 }
@@ -65,7 +63,6 @@ impl Connections {
 pub(crate) struct Supervisor {
     pub shared: Arc<Shared>,
     pub queues: watch::Sender<Option<Queues>>,
-    pub mempool: Mutex<Mempool>,
 }
 
 impl Supervisor {
@@ -152,24 +149,32 @@ impl Supervisor {
     async fn serve_connections(&self, connections: &mut Connections) -> Result<Infallible, Failure> {
         let (shared, Connections { consensus, mempool, query, snapshot }) = (&self.shared, connections);
         shared.status.send_modify(|status| (status.phase, status.problem) = (Phase::Handshake, None));
+        let previous_app_height = shared.status.borrow().app_height;
         let position = perform_handshake(shared, consensus, query).await?;
         tracing::info!("the application continues after app_height {}", position.app_height);
-        self.mempool.lock().await.restart_recheck();
+        {
+            let mut queue = shared.check_queue.lock();
+            // The previous connection may have left checks without a response.
+            queue.refuse_all(RequestError::NotReady);
+            // Another height shows a restart, or a Commit whose response was lost.
+            let is_reset = shared.options.command.is_some() || position.app_height != previous_app_height;
+            queue.mempool.apply_handshake(is_reset);
+        }
 
-        let (checks, check_queue) = mpsc::unbounded_channel();
+        let check_lock = &Mutex::new(());
         let (queries, query_queue) = mpsc::channel(MAX_QUEUED_CALLS);
         let (snapshots, snapshot_queue) = mpsc::channel(MAX_QUEUED_CALLS);
-        self.queues.send_replace(Some(Queues { checks, queries, snapshots }));
+        self.queues.send_replace(Some(Queues { queries, snapshots }));
         let executor = Executor {
             shared,
             connection: consensus,
-            mempool: &self.mempool,
+            check_lock,
             position,
             ignored_updates: Default::default(),
         };
         tokio::select! {
             result = executor.execute_blocks() => result,
-            result = serve_checks(shared, &self.mempool, mempool, check_queue) => result,
+            result = serve_checks(shared, check_lock, mempool) => result,
             result = forward_calls("the query connection", query, query_queue) => result,
             result = forward_calls("the snapshot connection", snapshot, snapshot_queue) => result,
         }

@@ -1,7 +1,7 @@
 //! A node whose chain is in memory, for the tests and benchmarks of applications.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     path::Path,
     sync::{Arc, mpsc},
     time::Duration,
@@ -9,7 +9,10 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiercert_types::{Block, ByteArray, Execution, GenesisApplication, Hash, Header, Transaction};
+use tiercert_types::{
+    Block, ByteArray, ClientId, Execution, GenesisApplication, Hash, Header, Outcome, Submission, Transaction,
+};
+use tokio::sync::oneshot;
 
 pub use crate::results_log::{Record, ResultsLog};
 use crate::{
@@ -17,7 +20,8 @@ use crate::{
     error::CheckError,
     genesis::ApplicationGenesis,
     handle::Application,
-    interface::{ApplicationBlock, Node, Options, Progress, ReadError},
+    interface::{ApplicationBlock, Node, Options, Origin, Progress, ReadError},
+    request::SubmissionResult,
     status::Status,
 };
 
@@ -63,12 +67,18 @@ pub fn run_future<T>(future: impl Future<Output = T>) -> T {
     run_with_timeout(WAIT_TIMEOUT, future).expect("the future completes within the timeout")
 }
 
-/// The maps have `app_height` as their key.
+pub type PoolRequest = (Vec<Submission>, oneshot::Sender<Vec<Outcome>>);
+
+/// `blocks` and `executions` have `app_height` as their key.
 #[derive(Default)]
 pub struct MemoryChain {
     pub blocks: Mutex<BTreeMap<u64, Result<ApplicationBlock, ReadError>>>,
     pub executions: Mutex<BTreeMap<u64, Execution>>,
     pub evicted_ids: Mutex<Vec<Hash>>,
+    /// The `gas_wanted` of each transaction that the pool has accepted at once.
+    gas_by_id: Mutex<HashMap<Hash, u64>>,
+    /// While it is set, it gets the submissions in place of the pool.
+    pub pool: Mutex<Option<mpsc::Sender<PoolRequest>>>,
 }
 
 impl Node for MemoryChain {
@@ -78,6 +88,26 @@ impl Node for MemoryChain {
 
     fn read_certified_execution(&self, app_height: u64) -> Result<Execution, ReadError> {
         Ok(self.executions.lock()[&app_height].clone())
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(BLOCK_INTERVAL_MS)
+    }
+
+    fn submit_transactions(
+        &self,
+        submissions: Vec<Submission>,
+        _: Origin,
+    ) -> oneshot::Receiver<Vec<Outcome>> {
+        let (reply, outcomes) = oneshot::channel();
+        match &*self.pool.lock() {
+            Some(pool) => drop(pool.send((submissions, reply))),
+            None => {
+                self.gas_by_id.lock().extend(submissions.iter().map(|own| (own.id, own.gas_wanted)));
+                drop(reply.send(vec![Outcome::Accepted; submissions.len()]));
+            }
+        }
+        outcomes
     }
 
     fn evict_transaction(&self, id: Hash) {
@@ -160,16 +190,34 @@ impl TestNode {
         status.flatten().unwrap_or_else(|| panic!("timeout at {:?}", self.application.get_status()))
     }
 
-    /// Returns the receiver of the outcome.
-    pub fn start_check(&self, transaction: &Transaction) -> mpsc::Receiver<Result<u64, CheckError>> {
-        let (sender, receiver) = mpsc::sync_channel(1);
-        self.application.check_transaction(transaction.compute_id(), transaction.clone(), move |outcome| {
-            drop(sender.send(outcome))
+    /// Returns the receiver of the results.
+    pub fn start_request(
+        &self,
+        client: u64,
+        transactions: &[Transaction],
+        min_slot_time_ms: u64,
+    ) -> oneshot::Receiver<Vec<SubmissionResult>> {
+        let submissions = transactions.iter().cloned().map(|transaction| Submission {
+            id: transaction.compute_id(),
+            transaction,
+            gas_wanted: 0,
         });
-        receiver
+        let origin = Origin { client: ClientId(client), ..Origin::default() };
+        self.application.submit_transactions(submissions.collect(), origin, min_slot_time_ms)
+    }
+
+    /// Returns a function that waits for the `gas_wanted` with which the pool has accepted `transaction`.
+    pub fn start_check(&self, transaction: &Transaction) -> impl FnOnce() -> Result<u64, CheckError> + use<> {
+        let results = self.start_request(0, std::slice::from_ref(transaction), 0);
+        let (id, chain) = (transaction.compute_id(), self.chain.clone());
+        move || {
+            let outcome = run_future(results).expect("the request has a reply").remove(0)?;
+            assert_eq!(outcome, Outcome::Accepted);
+            Ok(chain.gas_by_id.lock()[&id])
+        }
     }
 
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<u64, CheckError> {
-        self.start_check(transaction).recv_timeout(WAIT_TIMEOUT).expect("the check has an outcome")
+        self.start_check(transaction)()
     }
 }

@@ -4,7 +4,6 @@
 
 use std::{
     fs,
-    sync::mpsc,
     time::{Duration, Instant},
 };
 
@@ -12,10 +11,10 @@ use ed25519_dalek::SigningKey;
 use rayon::prelude::*;
 use tiercert_application::{
     ApplicationCommand, Options,
-    testing::{TestNode, create_options, create_transaction},
+    testing::{TestNode, create_options, create_transaction, run_future},
 };
 use tiercert_ledger::{AccountKey, GenesisAccount, GenesisState, Transfer};
-use tiercert_types::{ByteArray, Hash, SUCCESS_CODE, Transaction};
+use tiercert_types::{ByteArray, Hash, Outcome, SUCCESS_CODE, Transaction};
 
 const ACCOUNT_COUNT: usize = 1_000_000;
 const HOT_ACCOUNT_COUNT: usize = 8;
@@ -85,17 +84,14 @@ fn measure_blocks(node: &TestNode, wallets: &mut Wallets, block_size: usize, is_
         (node.wait_until_executed().app_height + 1, Instant::now(), Vec::new());
     let start_cpu_us = read_cpu_times_us(node);
     for (index, block) in transactions.chunks(block_size).chain([&[][..]]).enumerate() {
-        let (sender, outcomes) = mpsc::channel();
-        for transaction in block.iter().filter(|_| is_checked) {
-            let sender = sender.clone();
-            node.application.check_transaction(
-                transaction.compute_id(),
-                transaction.clone(),
-                move |outcome| sender.send(outcome).unwrap(),
-            );
+        let mut unchecked = if is_checked { block.to_vec() } else { Vec::new() };
+        while !unchecked.is_empty() {
+            let results = run_future(node.start_request(0, &unchecked, 0)).unwrap();
+            let accepted_count =
+                results.iter().take_while(|result| **result == Ok(Outcome::Accepted)).count();
+            assert!(accepted_count > 0, "{:?}", results[0]);
+            unchecked.drain(..accepted_count);
         }
-        drop(sender);
-        outcomes.iter().for_each(|outcome| assert_eq!(outcome, Ok(1)));
         node.certify_blocks();
         durations.extend(
             node.application

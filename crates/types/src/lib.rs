@@ -33,6 +33,7 @@ mod result;
 pub mod rules;
 mod snapshot;
 mod status;
+mod submission;
 mod transaction;
 mod transaction_index;
 
@@ -77,6 +78,7 @@ pub use snapshot::SnapshotInfo;
 pub use status::{
     ApplicationState, ApplicationStatus, Health, NotReadyReason, Refusal, Role, State, Status, VoteLogState,
 };
+pub use submission::{Outcome, Submission};
 pub use transaction::{
     ClientId, ENTRY_HEADER_BYTES, MAX_BLOCK_EXPIRY_MS, MAX_PAYLOAD_BYTES, MAX_SUBMISSION_EXPIRY_MS,
     Transaction, compute_transaction_id,

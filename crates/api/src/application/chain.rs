@@ -2,16 +2,20 @@
 //!
 //! Both counters in the metadata only grow, so a search replaces an index on disk.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiercert_application::{ApplicationBlock, Node, ReadError};
+use tiercert_application::{ApplicationBlock, Node, Origin, ReadError};
 use tiercert_types::{
-    ApplicationCounters, Commitments, Epoch, EpochInfo, Execution, Hash, Header, Height, Level,
+    ApplicationCounters, Commitments, Epoch, EpochInfo, Execution, Hash, Header, Height, Level, Outcome,
+    Refusal, Submission,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{
+    mpsc::{self, error::TrySendError},
+    oneshot,
+};
 
 use crate::{
     command::Command,
@@ -182,6 +186,31 @@ impl Node for ApplicationChain {
         execution
             .cloned()
             .ok_or_else(|| ReadError::Unavailable(format!("no block certifies app_height {app_height}")))
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.ledger.genesis.block_interval_ms)
+    }
+
+    fn submit_transactions(
+        &self,
+        submissions: Vec<Submission>,
+        origin: Origin,
+    ) -> oneshot::Receiver<Vec<Outcome>> {
+        let (command, outcomes) = Command::build_submit(submissions, origin);
+        let result = match self.commands.upgrade() {
+            Some(commands) => commands.try_send(command),
+            None => Err(TrySendError::Closed(command)),
+        };
+        if let Err(error) = result {
+            let is_full = matches!(error, TrySendError::Full(_));
+            let refusal = if is_full { Refusal::Overloaded } else { Refusal::Syncing };
+            let Command::Submit { submissions, reply, .. } = error.into_inner() else {
+                unreachable!("the error returns the command")
+            };
+            let _ = reply.send(vec![Outcome::Refused(refusal); submissions.len()]);
+        }
+        outcomes
     }
 
     fn evict_transaction(&self, id: Hash) {

@@ -7,7 +7,6 @@ mod results;
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use parking_lot::Mutex;
 use tiercert_application::{Application, Options, Progress};
 use tiercert_types::{ApplicationCounters, ApplicationState, Height};
 use tokio::sync::mpsc;
@@ -29,8 +28,6 @@ pub struct ApplicationHost {
     pub(crate) results: Results,
     chain: Arc<ApplicationChain>,
     pub(crate) serves_queries: bool,
-    /// Keeps the checks of one request together, whichever HTTP thread it is on.
-    check_order: Mutex<()>,
 }
 
 impl ApplicationHost {
@@ -53,7 +50,6 @@ impl ApplicationHost {
             chain,
             application,
             serves_queries,
-            check_order: Mutex::default(),
         });
         ledger.attach_application(&host.application);
         Ok(host)

@@ -9,11 +9,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tiercert_application::Origin;
 use tiercert_types::{
-    ClientId, Hash, Transaction,
+    ClientId, Hash, Outcome, Submission, Transaction,
     batch::{BINARY_CONTENT_TYPE, BatchError, MAX_BATCH_LENGTH, MAX_BATCH_RESPONSE_BYTES, decode_batch},
 };
 use tokio::time::Instant;
@@ -24,17 +24,23 @@ use super::{
     transactions::Accepted,
 };
 use crate::{
-    command::Submission,
     error::{ApiError, Result},
     json::append_json,
+    request_memory::Lease,
     state::ApiState,
-    submission::{JsonSubmission, Standing, check_chain_id, check_size, confirm_inclusion, submit_to_pool},
+    submission::{
+        Candidate, JsonSubmission, Standing, check_chain_id, check_size, confirm_inclusions, submit_to_pool,
+    },
 };
 
 /// `{"id":"..."},`
 const ACCEPTED_JSON_BYTES: usize = 74;
 /// JSON writes a control character as `\u0000`.
 const MAX_ESCAPE_BYTES: usize = 6;
+/// The texts of all errors in a response. The codes need the rest.
+const MAX_TEXT_BYTES: usize = MAX_BATCH_RESPONSE_BYTES / 2;
+/// A follower adds itself to this header of a batch that it forwards.
+const VIA_HEADER: &str = "tiercert-via";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -57,18 +63,30 @@ enum BatchResult {
 #[schema(value_type = String, format = Binary)]
 struct BinaryBatch(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
 
-/// A transaction that no step has refused yet.
-struct Candidate {
-    id: Hash,
-    expires_at_ms: u64,
-    standing: Standing,
+/// Accounts for the texts of the errors among `candidates` while the batch waits, and omits those that do not fit.
+fn charge_errors(api: &ApiState, client: ClientId, candidates: &mut [Result<Candidate>]) -> Lease {
+    let (mut lease, mut total_bytes) = (api.uploads.memory.create_lease(client), 0);
+    for error in candidates.iter_mut().filter_map(|result| result.as_mut().err()) {
+        total_bytes += error.get_text_length();
+        if total_bytes >= MAX_TEXT_BYTES || lease.add_bytes(error.get_text_length()).is_err() {
+            *error = error.clone().omit_texts();
+        }
+    }
+    lease
 }
 
-fn parse_batch(api: &ApiState, headers: &HeaderMap, body: &[u8]) -> Result<Vec<Result<Transaction>>> {
+/// Calls `charge_entries` with their number before it decodes the entries of a JSON array.
+fn parse_batch(
+    api: &ApiState,
+    headers: &HeaderMap,
+    body: &[u8],
+    charge_entries: impl FnOnce(usize) -> Result<Bytes>,
+) -> Result<(Bytes, Vec<Result<Transaction>>)> {
     let media_type =
         headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
     if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_CONTENT_TYPE)) {
-        return Ok(decode_batch(body)?.into_iter().map(check_size).collect());
+        let transactions = decode_batch(body)?;
+        return Ok((charge_entries(transactions.len())?, transactions.into_iter().map(check_size).collect()));
     }
     let elements: Vec<Box<RawValue>> = parse_json(body)?;
     if elements.len() > MAX_BATCH_LENGTH {
@@ -77,7 +95,7 @@ fn parse_batch(api: &ApiState, headers: &HeaderMap, body: &[u8]) -> Result<Vec<R
     let parse_element = |element: &RawValue| {
         parse_json::<JsonSubmission>(element.get().as_bytes())?.into_transaction(&api.ledger)
     };
-    Ok(elements.iter().map(|element| parse_element(element)).collect())
+    Ok((charge_entries(elements.len())?, elements.iter().map(|element| parse_element(element)).collect()))
 }
 
 /// Also returns the transactions for the pool. None follows one that was refused for a transient reason.
@@ -106,18 +124,23 @@ fn find_candidates(
     (candidates.collect(), submissions)
 }
 
-async fn confirm_inclusions(api: &ApiState, candidates: &mut [Result<Candidate>], deadline: Instant) {
-    let confirmations = candidates.iter_mut().filter_map(|result| {
-        let &Candidate { id, expires_at_ms, standing } = result.as_ref().ok()?;
-        standing.needs_inclusion().then(|| {
-            Box::pin(async move {
-                if let Err(error) = confirm_inclusion(api, id, expires_at_ms, standing, deadline).await {
-                    *result = Err(error);
-                }
-            })
-        })
-    });
-    join_all(Vec::from_iter(confirmations)).await;
+/// Takes one of `outcomes` for each of `candidates` that needs the pool. Returns the number of `candidates` up to the
+/// last one that was passed on.
+fn apply_outcomes(candidates: &mut [Result<Candidate>], outcomes: Vec<Result<Outcome>>) -> usize {
+    let (mut outcomes, mut submitted_length) = (outcomes.into_iter(), 0);
+    for (index, result) in candidates.iter_mut().enumerate() {
+        let Some(candidate) = result.as_ref().ok().filter(|candidate| candidate.standing.needs_pool()) else {
+            continue;
+        };
+        let outcome = outcomes.next().unwrap_or(Ok(Outcome::Unknown));
+        if let Ok(Outcome::Accepted | Outcome::Unknown) = outcome {
+            submitted_length = index + 1;
+        }
+        if let Err(error) = candidate.check_outcome(outcome) {
+            *result = Err(error);
+        }
+    }
+    submitted_length
 }
 
 fn encode_results(api: &ApiState, candidates: Vec<Result<Candidate>>) -> Vec<u8> {
@@ -131,8 +154,7 @@ fn encode_results(api: &ApiState, candidates: Vec<Result<Candidate>>) -> Vec<u8>
             Ok(Candidate { id, .. }) => BatchResult::Accepted(Accepted { id }),
             Err(error) => {
                 api.error_counts[error.get_code() as usize].inc();
-                let has_room =
-                    json.len() + MAX_ESCAPE_BYTES * error.get_text_length() < MAX_BATCH_RESPONSE_BYTES / 2;
+                let has_room = json.len() + MAX_ESCAPE_BYTES * error.get_text_length() < MAX_TEXT_BYTES;
                 BatchResult::Refused(if has_room { error } else { error.omit_texts() })
             }
         };
@@ -144,8 +166,8 @@ fn encode_results(api: &ApiState, candidates: Vec<Result<Candidate>>) -> Vec<u8>
 
 /// Submit up to 4,096 transactions in a body of up to 1 MiB.
 ///
-/// They are admitted in order. After a transient refusal of one, no later one enters the pool. If that leaves only
-/// transient refusals, the first is the answer to the whole request.
+/// They are admitted in order. Neither one with a transient refusal nor any later one is passed on. If that leaves only
+/// transient refusals, the first is the answer to the whole request. With `timeout` the outcome is unknown.
 #[utoipa::path(post, path = "/v1/transactions/batch", tag = "transactions", params(BatchQuery),
     request_body(content((Vec<JsonSubmission> = "application/json"), (BinaryBatch = "application/octet-stream"))),
     responses((status = 200, description = "An id or an error for each transaction, in order", body = Vec<BatchResult>)))]
@@ -157,24 +179,28 @@ pub(super) async fn submit_batch(
     body: Bytes,
 ) -> Result<Response> {
     check_chain_id(&api.ledger, query?.chain_id)?;
-    let (mut candidates, submissions) = find_candidates(&api, parse_batch(&api, &headers, &body)?);
+    let via =
+        headers.get(VIA_HEADER).map(|value| Bytes::copy_from_slice(value.as_bytes())).unwrap_or_default();
+    let charge_entries = |count| api.uploads.charge_submission(body.clone(), client, count, via.len());
+    // Until the response is built, `request_body` accounts for `candidates`.
+    let (request_body, transactions) = parse_batch(&api, &headers, &body, charge_entries)?;
+    let (mut candidates, submissions) = find_candidates(&api, transactions);
     let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
-    let (deadline, submission_count) =
-        (Instant::now() + Duration::from_millis(timeout_ms), submissions.len());
-    if submission_count > 0 {
-        let admissions = submit_to_pool(&api, submissions, client, body.clone(), deadline).await;
-        let admissions = admissions.unwrap_or_else(|error| vec![Err(error); submission_count]);
-        let submitted = candidates
-            .iter_mut()
-            .filter(|result| result.as_ref().is_ok_and(|entry| entry.standing.needs_pool()));
-        for (result, admission) in submitted.zip(admissions) {
-            if let Err(error) = admission {
-                *result = Err(error);
-            }
-        }
+    let (deadline, mut submitted_length) = (Instant::now() + Duration::from_millis(timeout_ms), 0);
+    if !submissions.is_empty() {
+        let _lease = charge_errors(&api, client, &mut candidates);
+        let origin = Origin { client, via, request_body: request_body.clone() };
+        submitted_length =
+            apply_outcomes(&mut candidates, submit_to_pool(&api, submissions, origin, deadline).await);
     }
-    // Until the response is built, the body's part of `max_request_bytes` accounts for `candidates`.
-    confirm_inclusions(&api, &mut candidates, deadline).await;
+    if candidates.iter().flatten().any(|candidate| candidate.standing.needs_inclusion()) {
+        let _lease = charge_errors(&api, client, &mut candidates);
+        confirm_inclusions(&api, &mut candidates, client, deadline).await;
+    }
+    // A transient code states that no later transaction was passed on.
+    for error in candidates[..submitted_length].iter_mut().filter_map(|result| result.as_mut().err()) {
+        *error = error.clone().remove_refusal();
+    }
     let is_refused = |result: &Result<_>| result.as_ref().is_err_and(|error| error.get_code().is_transient());
     match candidates.first() {
         Some(Err(error)) if candidates.iter().all(is_refused) => Err(error.clone()),

@@ -10,7 +10,10 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiercert_types::{ClientId, Hash, Height, Level, ResultProof, Transaction, TransactionProof};
+use tiercert_application::Origin;
+use tiercert_types::{
+    ClientId, Hash, Height, Level, Outcome, ResultProof, Submission, Transaction, TransactionProof,
+};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -20,13 +23,13 @@ use super::{
 };
 use crate::{
     budget::Reservation,
-    command::Submission,
-    error::{ErrorCode, Result},
+    error::{ApiError, ErrorCode, Result},
     jobs::MAX_READ_DELAY,
     ledger::Lookup,
     state::ApiState,
     submission::{
-        JsonSubmission, MIN_WAIT_DURATION, Standing, check_chain_id, confirm_inclusion, submit_to_pool,
+        Candidate, JsonSubmission, MIN_WAIT_DURATION, Standing, check_chain_id, confirm_inclusions,
+        submit_to_pool,
     },
 };
 
@@ -67,6 +70,7 @@ pub(super) struct Accepted {
 /// One request's wait for a transaction, within the limits on their number and duration.
 struct Wait<'a> {
     api: &'a ApiState,
+    client: ClientId,
     id: Hash,
     expires_at_ms: Option<u64>,
     timeout_ms: u64,
@@ -75,11 +79,17 @@ struct Wait<'a> {
 }
 
 impl<'a> Wait<'a> {
-    fn new(api: &'a ApiState, id: Hash, expires_at_ms: Option<u64>, timeout_ms: Option<u64>) -> Self {
+    fn new(
+        api: &'a ApiState,
+        client: ClientId,
+        id: Hash,
+        expires_at_ms: Option<u64>,
+        timeout_ms: Option<u64>,
+    ) -> Self {
         let timeout_ms =
             timeout_ms.unwrap_or(api.ledger.clock.inclusion_timeout_ms).min(api.limits.max_wait_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        Self { api, id, expires_at_ms, timeout_ms, deadline, slot: None }
+        Self { api, client, id, expires_at_ms, timeout_ms, deadline, slot: None }
     }
 
     /// Counts this wait against `max_waits`, which must precede any waiting.
@@ -110,7 +120,7 @@ impl<'a> Wait<'a> {
         let ApiState { waits, history, ledger, .. } = self.api;
         let inclusion = async {
             let (height, index) =
-                waits.wait_for_inclusion(self.id, self.expires_at_ms, self.deadline).await?;
+                waits.wait_for_inclusion(self.id, self.expires_at_ms, self.client, self.deadline).await?;
             waits.wait_for_height(height, Level::Preliminary).await.map(|()| (height, index))
         };
         let (height, index) = self.apply_timeout(level, Duration::ZERO, inclusion).await?;
@@ -130,8 +140,11 @@ impl<'a> Wait<'a> {
     async fn wait_for_result(mut self, level: Level) -> Result<ResultProof> {
         self.reserve_slot()?;
         let result = async {
-            let (height, _) =
-                self.api.waits.wait_for_inclusion(self.id, self.expires_at_ms, self.deadline).await?;
+            let (height, _) = self
+                .api
+                .waits
+                .wait_for_inclusion(self.id, self.expires_at_ms, self.client, self.deadline)
+                .await?;
             self.api.waits.wait_for_height(height, Level::Preliminary).await?;
             wait_for_result(self.api, height, &self.id, level).await
         };
@@ -139,19 +152,22 @@ impl<'a> Wait<'a> {
         self.apply_timeout(level, MIN_WAIT_DURATION, Box::pin(result)).await
     }
 
+    /// Returns the standing of the transaction and the pool's outcome, which is `Accepted` if no pool needs it.
     async fn submit_transaction(
         &self,
         transaction: Transaction,
-        client: ClientId,
         body: Bytes,
-    ) -> Result<Standing> {
-        let (ledger, id) = (&self.api.ledger, self.id);
-        let standing = Standing::find(ledger, &ledger.get_progress(), &id, transaction.expires_at_ms)?;
+    ) -> Result<(Candidate, Outcome)> {
+        let (&Self { api, client, id, .. }, expires_at_ms) = (self, transaction.expires_at_ms);
+        let standing = Standing::find(&api.ledger, &api.ledger.get_progress(), &id, expires_at_ms)?;
+        let mut outcome = Outcome::Accepted;
         if standing.needs_pool() {
+            let request_body = api.uploads.charge_submission(body, client, 1, 0)?;
+            let origin = Origin { client, via: Bytes::new(), request_body };
             let submissions = vec![Submission { id, transaction, gas_wanted: 0 }];
-            submit_to_pool(self.api, submissions, client, body, self.deadline).await?.remove(0)?;
+            outcome = submit_to_pool(api, submissions, origin, self.deadline).await.remove(0)?;
         }
-        Ok(standing)
+        Ok((Candidate { id, expires_at_ms, standing }, outcome))
     }
 }
 
@@ -187,26 +203,38 @@ pub(super) async fn submit_transaction(
     check_chain_id(&api.ledger, query.chain_id)?;
     let transaction = submission.into_transaction(&api.ledger)?;
     let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
-    let mut wait = Wait::new(&api, id, Some(expires_at_ms), query.timeout_ms);
+    let mut wait = Wait::new(&api, client, id, Some(expires_at_ms), query.timeout_ms);
     if query.wait.is_some() {
         // A request that is refused for too many waits must not add its transaction to the load.
         wait.reserve_slot()?;
     }
-    let submission = wait.submit_transaction(transaction, client, body);
-    let standing = match query.wait {
-        Some(level) => wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?,
-        None => submission.await?,
-    };
-    Ok(match query.wait {
-        Some(level) if needs_result => Json(wait.wait_for_result(level).await?).into_response(),
-        Some(level) => Json(wait.wait_for_proof(level).await?).into_response(),
-        None => {
-            if standing.needs_inclusion() {
-                confirm_inclusion(&api, id, expires_at_ms, standing, wait.deadline).await?;
-            }
-            (StatusCode::ACCEPTED, Json(Accepted { id })).into_response()
+    let submission = wait.submit_transaction(transaction, body);
+    let Some(level) = query.wait else {
+        let (candidate, outcome) = submission.await?;
+        candidate.check_outcome(Ok(outcome))?;
+        if candidate.standing.needs_inclusion() {
+            let mut candidates = [Ok(candidate)];
+            // The box keeps the futures of other submissions small.
+            Box::pin(confirm_inclusions(&api, &mut candidates, client, wait.deadline)).await;
+            let [result] = candidates;
+            result?;
         }
-    })
+        return Ok((StatusCode::ACCEPTED, Json(Accepted { id })).into_response());
+    };
+    // The blocks decide an unknown outcome.
+    let (candidate, outcome) = wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?;
+    if let Outcome::Refused(refusal) = outcome {
+        return Err(refusal.into());
+    }
+    let response = match needs_result {
+        true => wait.wait_for_result(level).await.map(|proof| Json(proof).into_response()),
+        false => wait.wait_for_proof(level).await.map(|proof| Json(proof).into_response()),
+    };
+    if candidate.standing == Standing::Evicted {
+        response
+    } else {
+        response.map_err(ApiError::mark_submitted)
+    }
 }
 
 /// Get the proof of a transaction: until at least 60 s after its expiry, or at any age with `expires_at_ms`.
@@ -214,15 +242,16 @@ pub(super) async fn submit_transaction(
     responses((status = 200, description = "The proof", body = TransactionProof)))]
 pub(super) async fn get_transaction(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     path: PathResult<String>,
     query: QueryResult<ProofQuery>,
 ) -> Result<Json<TransactionProof>> {
     let (id, query) = (parse_id(&path?.0)?, query?.0);
     let level = query.level.unwrap_or_default();
-    match locate_transaction(&api, &id, &query).await? {
+    match locate_transaction(&api, client, &id, &query).await? {
         Location::Block(height) => get_proof(&api, height, id, level).await,
         Location::Awaited => {
-            Wait::new(&api, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json)
+            Wait::new(&api, client, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json)
         }
     }
 }
@@ -232,15 +261,16 @@ pub(super) async fn get_transaction(
     responses((status = 200, description = "The proof, for any `code`", body = ResultProof)))]
 pub(super) async fn get_transaction_result(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     path: PathResult<String>,
     query: QueryResult<ProofQuery>,
 ) -> Result<Json<ResultProof>> {
     let (id, query) = (parse_id(&path?.0)?, query?.0);
     let level = query.level.unwrap_or_default();
-    match locate_transaction(&api, &id, &query).await? {
+    match locate_transaction(&api, client, &id, &query).await? {
         Location::Block(height) => get_result(&api, height, &id, level).await.map(Json),
         Location::Awaited => {
-            Wait::new(&api, id, None, query.timeout_ms).wait_for_result(level).await.map(Json)
+            Wait::new(&api, client, id, None, query.timeout_ms).wait_for_result(level).await.map(Json)
         }
     }
 }
@@ -252,7 +282,12 @@ enum Location {
 }
 
 /// Nothing checks `expires_at_ms` against `id`, so it only selects where to search, and never yields `expired`.
-async fn locate_transaction(api: &ApiState, id: &Hash, query: &ProofQuery) -> Result<Location> {
+async fn locate_transaction(
+    api: &ApiState,
+    client: ClientId,
+    id: &Hash,
+    query: &ProofQuery,
+) -> Result<Location> {
     let progress = api.ledger.get_progress();
     if let Some(expires_at_ms) = query.expires_at_ms
         && let Ok(Lookup::Evicted) = api.ledger.find_transaction(&progress, id, Some(expires_at_ms))
@@ -261,7 +296,7 @@ async fn locate_transaction(api: &ApiState, id: &Hash, query: &ProofQuery) -> Re
             (progress.get_height(Level::Preliminary), Instant::now() + 2 * MAX_READ_DELAY);
         // The box keeps the futures of waits small.
         let height =
-            Box::pin(api.waits.search.find_height(*id, expires_at_ms, last_height, deadline)).await?;
+            Box::pin(api.waits.search.find_height(*id, expires_at_ms, last_height, client, deadline)).await?;
         return height.map(Location::Block).ok_or_else(|| {
             progress.build_missing_error(format!(
                 "transaction {id} is in no block that expires_at_ms {expires_at_ms} allows"

@@ -7,11 +7,11 @@ use tiercert_types::{
 };
 
 use crate::{
-    client::{TestRequest, build_request, build_submission},
+    client::{Reply, TestRequest, build_request, build_submission},
     validator::{Validator, build_transaction, build_transactions, get_time_ms},
 };
 
-fn build_binary_request(body: impl Into<bytes::Bytes>) -> TestRequest {
+pub fn build_binary_request(body: impl Into<bytes::Bytes>) -> TestRequest {
     let mut request = build_request("POST", "/v1/transactions/batch", body);
     request.headers_mut().insert("content-type", "application/octet-stream".parse().unwrap());
     request
@@ -25,14 +25,18 @@ fn build_both_requests(transactions: &[Transaction]) -> [TestRequest; 2] {
 }
 
 /// Returns the id or the error code of each transaction.
-async fn submit_batch(validator: &Validator, request: TestRequest) -> Vec<String> {
-    let results: Vec<Value> = validator.send(request).await.parse(200);
+pub async fn submit_batch(validator: &Validator, request: TestRequest) -> Vec<String> {
+    parse_results(&validator.send(request).await)
+}
+
+pub fn parse_results(reply: &Reply) -> Vec<String> {
+    let results: Vec<Value> = reply.parse(200);
     let get_text =
         |result: &Value| result["id"].as_str().or(result["error"]["code"].as_str()).unwrap().to_owned();
     results.iter().map(get_text).collect()
 }
 
-fn format_id(transaction: &Transaction) -> String {
+pub fn format_id(transaction: &Transaction) -> String {
     transaction.compute_id().to_string()
 }
 

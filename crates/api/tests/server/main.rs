@@ -10,6 +10,7 @@ mod limits;
 mod lookups;
 mod monitoring;
 mod openapi;
+mod outcomes;
 mod replication;
 mod retries;
 mod settings;

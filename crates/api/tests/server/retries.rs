@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// A chain with a block every 5 s for 10 minutes, in which each block holds one transaction with each of `lifetimes_ms`.
-fn start_with_history(lifetimes_ms: &[u64]) -> (Validator, Vec<Vec<Transaction>>) {
+pub fn start_with_history(lifetimes_ms: &[u64]) -> (Validator, Vec<Vec<Transaction>>) {
     let mut validator = Validator::start();
     let start_ms = validator.chain.genesis.genesis_time_ms + 1_000_000;
     let save_block = |time_ms: u64| {

@@ -104,7 +104,8 @@ async fn stalled_uploads_are_discarded_for_others_and_count_only_what_has_arrive
         STALLED_BYTES + 1
     );
     let mut sockets = Vec::new();
-    for count in 1..=64 {
+    // One client may hold three quarters of the 8 MiB.
+    for count in 1..=48 {
         sockets.push(send_raw(&validator, &(head.clone() + &" ".repeat(STALLED_BYTES))).await);
         validator.wait_for_metric(REQUEST_BYTES, (count * STALLED_BYTES) as f64).await;
     }
@@ -114,7 +115,7 @@ async fn stalled_uploads_are_discarded_for_others_and_count_only_what_has_arrive
             202
         );
     }
-    assert_eq!(validator.get_metric(REQUEST_BYTES).await, Some((62 * STALLED_BYTES) as f64));
+    assert_eq!(validator.get_metric(REQUEST_BYTES).await, Some((46 * STALLED_BYTES) as f64));
     // The oldest upload was discarded, and the newest is parsed.
     for (mut socket, status) in [(sockets.remove(0), 429), (sockets.pop().unwrap(), 400)] {
         socket.write_all(b" ").await.unwrap();

@@ -35,6 +35,8 @@ pub struct Protocol {
     pub refusal: Option<Refusal>,
     /// The transactions of a command before this index do not get `refusal`.
     pub first_refused_index: usize,
+    /// While it is set, it gets each submission, which then has no reply.
+    pub held_commands: Option<Vec<Command>>,
     /// Runs before the next command is handled.
     pub on_command: Option<Box<dyn FnOnce() + Send>>,
 }
@@ -43,6 +45,7 @@ impl Protocol {
     fn handle_command(&mut self, command: Command) {
         self.on_command.take().into_iter().for_each(|callback| callback());
         match command {
+            Command::Submit { .. } if let Some(commands) = &mut self.held_commands => commands.push(command),
             Command::Submit { submissions, client, reply, .. } => {
                 let admissions =
                     submissions.into_iter().enumerate().map(|(index, Submission { id, transaction, .. })| {

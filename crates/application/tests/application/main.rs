@@ -8,3 +8,4 @@ mod mock;
 mod process;
 mod restore;
 mod socket;
+mod submissions;

@@ -1,12 +1,12 @@
 //! CheckTx, its lock and the recheck: rule 4.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::{thread, time::Duration};
 
 use tiercert_application::{
     CheckError, RequestError,
-    testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, TestNode, create_transaction},
+    testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, TestNode, create_transaction, run_future},
 };
-use tiercert_types::Transaction;
+use tiercert_types::{Outcome, Transaction};
 
 use crate::mock::{Fault, start_node, start_node_with, store_block, wait_for_problem};
 
@@ -23,10 +23,7 @@ fn outcome_has_the_gas_or_the_reason() {
     let outcomes = ["0", "0", "7", "0", "1"].map(|payload| node.start_check(&create_transaction(payload)));
     let rejected = CheckError::Rejected { code: 1, codespace: "mock".into(), log: "log".into() };
     let too_much_gas = CheckError::TooMuchGas { gas_wanted: 2, max_block_gas: 1 };
-    assert_eq!(
-        outcomes.map(|outcome| outcome.recv().unwrap()),
-        [Ok(1), Ok(1), Err(rejected), Ok(1), Err(too_much_gas)]
-    );
+    assert_eq!(outcomes.map(|outcome| outcome()), [Ok(1), Ok(1), Err(rejected), Ok(1), Err(too_much_gas)]);
     assert_eq!(mock.take_calls()[2..], ["New 0", "New 7", "New 1"]);
 }
 
@@ -46,24 +43,11 @@ fn transactions_are_rechecked_until_they_are_executed_expired_or_rejected() {
     assert_eq!(*node.chain.evicted_ids.lock(), [create_transaction("3").compute_id()]);
 
     mock.restart();
+    node.wait_until(|status| status.failure_count == 1 && status.is_ready());
+    store_block(&node, &[]);
     mock.wait_for_call("Recheck 1");
     check_payload(&node, "3").unwrap();
-    assert_eq!(mock.take_calls(), ["Info", "Recheck 1", "Recheck 2", "New 3"]);
-}
-
-#[test]
-fn withdrawn_transaction_is_not_rechecked_unless_it_is_sent_again() {
-    let (node, mock) = start_node();
-    for payload in ["0", "1"] {
-        check_payload(&node, payload).unwrap();
-        node.application.withdraw_transaction(create_transaction(payload).compute_id());
-    }
-    check_payload(&node, "0").unwrap();
-    mock.take_calls();
-    store_block(&node, &[]);
-    node.wait_until_executed();
-    check_payload(&node, "1").unwrap();
-    assert_eq!(mock.take_calls(), ["FinalizeBlock 1", "Commit", "Recheck 0", "New 1"]);
+    assert_eq!(mock.take_calls(), ["Info", "FinalizeBlock 2", "Commit", "Recheck 1", "Recheck 2", "New 3"]);
 }
 
 #[test]
@@ -81,7 +65,7 @@ fn commit_waits_for_a_late_recheck_whose_response_affects_no_other_transaction()
     thread::sleep(Duration::from_millis(200));
     assert_eq!(mock.take_calls(), ["FinalizeBlock 2"]);
     mock.resume();
-    assert_eq!(outcome.recv().unwrap(), Ok(4));
+    assert_eq!(outcome(), Ok(4));
     node.wait_until_executed();
     assert_eq!(check_payload(&node, "4"), Ok(5));
     assert_eq!(*node.chain.evicted_ids.lock(), []);
@@ -99,7 +83,7 @@ fn recheck_without_a_response_does_not_stop_the_execution() {
     let outcome = node.start_check(&create_transaction("1"));
     store_block(&node, &[]);
     wait_for_problem(&node, "CheckTx has no response after 200ms");
-    assert_eq!(outcome.recv().unwrap(), Err(RequestError::NotReady.into()));
+    assert_eq!(outcome(), Err(RequestError::NotReady.into()));
 
     mock.take_calls();
     mock.inject_fault("Recheck 0", Fault::Block);
@@ -111,33 +95,17 @@ fn recheck_without_a_response_does_not_stop_the_execution() {
 #[test]
 fn consecutive_nonces_are_accepted_in_order_across_commits() {
     let (node, mock) = start_node();
-    let (sender, accepted) = mpsc::channel();
     let transactions = Vec::from_iter((0..2000).map(|nonce| create_transaction(nonce.to_string())));
-    for transaction in transactions.iter().cloned() {
-        let sender = sender.clone();
-        node.application.check_transaction(transaction.compute_id(), transaction.clone(), move |outcome| {
-            sender.send(outcome.map(|_| transaction)).unwrap()
-        });
-    }
-    for expected in transactions.chunks(100) {
-        assert_eq!(Vec::from_iter(accepted.iter().take(100).map(Result::unwrap)), expected);
-        node.store_block(expected);
+    let start_requests =
+        |chunk: &[Transaction]| Vec::from_iter(chunk.chunks(10).map(|own| node.start_request(0, own, 0)));
+    let mut requests = start_requests(&transactions[..100]);
+    for (index, block) in transactions.chunks(100).enumerate() {
+        let next_requests = start_requests(transactions.chunks(100).nth(index + 1).unwrap_or_default());
+        for results in std::mem::replace(&mut requests, next_requests) {
+            assert_eq!(run_future(results).unwrap(), vec![Ok(Outcome::Accepted); 10]);
+        }
+        node.store_block(block);
         node.certify_blocks();
     }
     assert_eq!(mock.get_state().counter, 2000);
-}
-
-#[test]
-fn waiting_transactions_have_bounded_memory() {
-    let (node, mock) = start_node();
-    mock.inject_fault("New 0", Fault::Block);
-    node.start_check(&create_transaction("0"));
-    mock.wait_for_call("New 0");
-    let transaction = create_transaction([b'x'; 64 << 10]);
-    let outcomes = Vec::from_iter((0..1024).map(|_| node.start_check(&transaction)));
-    assert_eq!(outcomes[1023].try_recv(), Ok(Err(RequestError::Overloaded.into())));
-    mock.restart();
-    assert_eq!(outcomes[1000].recv(), Ok(Err(RequestError::NotReady.into())));
-    node.wait_until(|status| status.failure_count == 1 && status.is_ready());
-    assert!(matches!(node.check_transaction(&transaction), Err(CheckError::Rejected { .. })));
 }

@@ -1,6 +1,7 @@
 //! A counter on the ABCI socket protocol, with injected faults.
 //!
-//! A transaction is a decimal number, and succeeds if that equals the counter. A crash closes all connections and loses
+//! A transaction is a decimal number, and succeeds if that equals the counter. CheckTx also accepts any that starts
+//! with `free`. A crash closes all connections and loses
 //! everything but the committed state, and the next connection reaches a new "process".
 
 use std::{
@@ -49,6 +50,8 @@ pub enum Fault {
 #[derive(Default)]
 pub struct Process {
     pub committed: State,
+    /// The duration of each CheckTx.
+    pub check_delay: std::time::Duration,
     uncommitted: Option<State>,
     check_counter: u64,
     unflushed_check_count: usize,
@@ -118,7 +121,9 @@ impl Process {
                 Response::InitChain(Default::default())
             }
             Request::CheckTx(request) => {
-                let code = apply_transaction(&mut self.check_counter, &request.tx);
+                thread::sleep(self.check_delay);
+                let is_free = request.tx.starts_with(b"free");
+                let code = if is_free { 0 } else { apply_transaction(&mut self.check_counter, &request.tx) };
                 Response::CheckTx(ResponseCheckTx {
                     code,
                     gas_wanted: self.check_counter as i64,
@@ -277,6 +282,14 @@ impl Mock {
         process.committed = state;
         process.crash();
         self.changed.notify_all();
+    }
+
+    /// Closes the connections, and keeps the check state.
+    pub fn disconnect(&self) {
+        let mut process = self.process.lock();
+        let check_counter = process.check_counter;
+        process.crash();
+        process.check_counter = check_counter;
     }
 
     pub fn restart(&self) {

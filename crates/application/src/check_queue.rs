@@ -1,0 +1,315 @@
+//! Owns each request from its arrival until all its transactions have a result, whatever becomes of its client.
+//!
+//! Clients take turns at CheckTx. The transactions of one client are checked and forwarded in their order of arrival,
+//! and a refusal also applies to all its later ones that wait, since those may depend on it, as by a nonce.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
+    mem,
+    ops::Bound::{Excluded, Unbounded},
+    time::{Duration, Instant},
+};
+
+use tiercert_types::{ClientId, Hash, IdHasher, Outcome, Submission};
+use tokio::sync::oneshot;
+
+use crate::{
+    error::{CheckError, RequestError},
+    interface::{ApplicationBlock, Origin},
+    mempool::{Mempool, Usage},
+    request::{Part, Request, SubmissionResult},
+};
+
+/// How long a transaction may wait for its check, apart from the pauses of its client.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it may wait in all. It is below the default timeout of a submission.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The texts of all rejections in unanswered requests. Above it, only the first of a request is kept.
+const MAX_TEXT_BYTES: usize = 4 << 20;
+
+/// The `gas_wanted` of an accepted transaction.
+pub(crate) type Verdict = Result<u64, CheckError>;
+
+pub(crate) struct Check {
+    client: ClientId,
+    request_number: u64,
+    pub submission: Submission,
+    /// The application would reject a transaction that it already has, for its used nonce.
+    pub is_new: bool,
+}
+
+#[derive(Default)]
+struct Client {
+    /// The requests that have a transaction to check or to forward, by number. Only the first one forwards.
+    requests: VecDeque<Request>,
+    /// Set from a rejection that lacked its request's `required_state` until the next Commit, after which the
+    /// transaction is checked again. No later one is checked meanwhile.
+    paused_since: Option<Instant>,
+    /// The start and the end of the pauses that a waiting request may have had, the oldest first.
+    pauses: VecDeque<(Instant, Instant)>,
+}
+
+impl Client {
+    fn find_request(&mut self, number: u64) -> Option<&mut Request> {
+        let index = self.requests.binary_search_by_key(&number, |request| request.number).ok()?;
+        Some(&mut self.requests[index])
+    }
+
+    /// Fails if `request` has waited for too long.
+    fn check_timeouts(&self, request: &Request, now: Instant) -> Result<(), RequestError> {
+        let pauses = self.pauses.iter().copied().chain(self.paused_since.map(|start| (start, now)));
+        let paused_duration: Duration =
+            pauses.map(|(start, end)| end.saturating_duration_since(start.max(request.arrival_time))).sum();
+        match now.saturating_duration_since(request.arrival_time) {
+            age if age.saturating_sub(paused_duration) >= CHECK_TIMEOUT => Err(RequestError::Overloaded),
+            age if age >= PAUSE_TIMEOUT => Err(RequestError::NotReady),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The callers' `max_request_bytes` bounds it, through each [`Origin`].
+#[derive(Default)]
+pub(crate) struct CheckQueue {
+    pub mempool: Mempool,
+    /// Each has a request.
+    clients: BTreeMap<ClientId, Client>,
+    /// The clients that may have a transaction to check. One that is paused or has no room returns with the next Commit.
+    scheduled: BTreeSet<ClientId>,
+    /// The last one that had a turn.
+    last_client: ClientId,
+    /// The requests whose last part awaits the pool, by number.
+    forwarded: BTreeMap<u64, Request>,
+    /// For the pool, in this order.
+    parts: Vec<Part>,
+    last_request_number: u64,
+    text_bytes: usize,
+}
+
+impl CheckQueue {
+    pub fn add_request(
+        &mut self,
+        submissions: Vec<Submission>,
+        origin: Origin,
+        min_slot_time_ms: u64,
+        reply: oneshot::Sender<Vec<SubmissionResult>>,
+    ) {
+        self.last_request_number += 1;
+        let (client, required_state) = (origin.client, self.mempool.get_required_state(min_slot_time_ms));
+        let request = Request::new(self.last_request_number, submissions, origin, required_state, reply);
+        if request.has_unforwarded() {
+            self.clients.entry(client).or_default().requests.push_back(request);
+            self.scheduled.insert(client);
+        } else {
+            request.send_reply();
+        }
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        !self.clients.is_empty()
+    }
+
+    pub fn has_scheduled_clients(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
+    pub fn take_parts(&mut self) -> Vec<Part> {
+        mem::take(&mut self.parts)
+    }
+
+    /// Returns up to `max_count` checks, in equal numbers from the next clients. The caller must pass them to
+    /// [`finish_checks`](Self::finish_checks) before any Commit.
+    pub fn start_checks(&mut self, max_count: usize, block_interval: Duration) -> Vec<Check> {
+        let (later, earlier) = (
+            self.scheduled.range((Excluded(self.last_client), Unbounded)),
+            self.scheduled.range(..=self.last_client),
+        );
+        let client_ids = Vec::from_iter(later.chain(earlier).take(max_count).copied());
+        let (mut checks, mut new_ids) = (Vec::new(), HashSet::<_, IdHasher>::default());
+        let mut all_usage = Usage::default();
+        for (index, &client_id) in client_ids.iter().enumerate() {
+            let (start_length, mut own_usage) = (checks.len(), Usage::default());
+            let max_length = start_length + (max_count - start_length) / (client_ids.len() - index);
+            let mut has_duplicate = false;
+            let client = self.clients.get_mut(&client_id).filter(|client| client.paused_since.is_none());
+            'turn: for request in client.into_iter().flat_map(|client| &mut client.requests) {
+                for submission in &request.unchecked {
+                    let id = submission.id;
+                    let is_new = !self.mempool.contains(&id) && !request.executed_ids.contains(&id);
+                    if checks.len() == max_length
+                        || (is_new && !self.mempool.has_room(client_id, own_usage, all_usage, block_interval))
+                    {
+                        break 'turn;
+                    }
+                    if is_new {
+                        has_duplicate = !new_ids.insert(id);
+                        if has_duplicate {
+                            break 'turn;
+                        }
+                        own_usage.add_entry(submission);
+                        all_usage.add_entry(submission);
+                    }
+                    request.checking_count += 1;
+                    let (request_number, submission) = (request.number, submission.clone());
+                    checks.push(Check { client: client_id, request_number, submission, is_new });
+                }
+            }
+            if checks.len() == start_length && !has_duplicate {
+                self.scheduled.remove(&client_id);
+            }
+            self.last_client = client_id;
+        }
+        checks
+    }
+
+    /// Takes one of `verdicts` for each new one of `checks`.
+    pub fn finish_checks(&mut self, checks: Vec<Check>, verdicts: Vec<Verdict>, duration: Duration) {
+        if !verdicts.is_empty() {
+            self.mempool.new_check_cost.add_batch(verdicts.len(), duration);
+        }
+        let mut client_ids = Vec::from_iter(checks.iter().map(|check| check.client));
+        client_ids.dedup();
+        let mut verdicts = verdicts.into_iter();
+        for check in checks {
+            let verdict = check.is_new.then(|| verdicts.next().expect("each new check has a verdict"));
+            self.finish_check(check, verdict);
+        }
+        client_ids.into_iter().for_each(|client_id| self.forward_requests(client_id, false));
+    }
+
+    fn finish_check(&mut self, check: Check, verdict: Option<Verdict>) {
+        let Check { client: client_id, request_number, submission, .. } = check;
+        let (id, mut client) = (submission.id, self.clients.get_mut(&client_id));
+        // A refusal or a pause may have cancelled the check.
+        let request = client.as_mut().and_then(|client| client.find_request(request_number));
+        let request = request.filter(|request| request.checking_count > 0);
+        if let Some(Ok(gas_wanted)) = verdict {
+            self.mempool.insert_entry(Submission { gas_wanted, ..submission }, client_id, request.is_some());
+        }
+        let Some(request) = request else { return };
+        match verdict {
+            None if request.executed_ids.contains(&id) => drop(request.finish_check(Ok(Outcome::Accepted))),
+            None | Some(Ok(_)) => request.accept_check(&mut self.mempool),
+            // Rule 6.
+            Some(Err(CheckError::Rejected { .. })) if !self.mempool.has_reached(request.required_state) => {
+                let client = client.expect("a request has a client");
+                client.paused_since = Some(Instant::now());
+                client.requests.iter_mut().for_each(|request| request.checking_count = 0);
+            }
+            Some(Err(mut error)) => {
+                if let CheckError::Rejected { codespace, log, .. } = &mut error {
+                    let text_bytes = codespace.len() + log.len();
+                    if request.text_bytes > 0 && self.text_bytes + text_bytes > MAX_TEXT_BYTES {
+                        (*codespace, *log) = Default::default();
+                    } else {
+                        request.text_bytes += text_bytes;
+                        self.text_bytes += text_bytes;
+                    }
+                }
+                request.finish_check(Err(error));
+            }
+        }
+    }
+
+    /// Forwards the client's requests that are wholly checked, and with `includes_prefix` the checked part of the next.
+    fn forward_requests(&mut self, client_id: ClientId, includes_prefix: bool) {
+        while let Some(client) = self.clients.get_mut(&client_id) {
+            let Some(request) = client.requests.front_mut() else {
+                self.clients.remove(&client_id);
+                self.scheduled.remove(&client_id);
+                return;
+            };
+            if request.unchecked.is_empty() || includes_prefix || client.paused_since.is_some() {
+                self.parts.extend(request.take_part());
+            }
+            let Some(request) = client.requests.pop_front_if(|request| !request.has_unforwarded()) else {
+                return;
+            };
+            self.retire_request(request);
+        }
+    }
+
+    /// Takes a request that has nothing left to check or to forward.
+    fn retire_request(&mut self, request: Request) {
+        if request.awaits_pool() {
+            self.forwarded.insert(request.number, request);
+        } else {
+            self.text_bytes -= request.text_bytes;
+            request.send_reply();
+        }
+    }
+
+    /// Refuses what the client's requests from `first_index` on have not forwarded.
+    fn refuse_requests(&mut self, client_id: ClientId, first_index: usize, refusal: &SubmissionResult) {
+        let Some(client) = self.clients.get_mut(&client_id) else { return };
+        for mut request in client.requests.split_off(first_index) {
+            request.refuse_unforwarded(refusal, &mut self.mempool);
+            self.retire_request(request);
+        }
+        self.forward_requests(client_id, false);
+    }
+
+    pub fn refuse_all(&mut self, error: RequestError) {
+        for client_id in Vec::from_iter(self.clients.keys().copied()) {
+            self.refuse_requests(client_id, 0, &Err(error.clone().into()));
+        }
+    }
+
+    pub fn refuse_overdue(&mut self, now: Instant) {
+        for client_id in Vec::from_iter(self.clients.keys().copied()) {
+            let client = self.clients.get_mut(&client_id).expect("only its own refusal removes a client");
+            let Err(error) = client.check_timeouts(&client.requests[0], now) else { continue };
+            let is_second_overdue =
+                client.requests.get(1).is_some_and(|request| client.check_timeouts(request, now).is_err());
+            let (first, refusal) = (&mut client.requests[0], Err(error.into()));
+            // The checks in flight may end, or an application whose checks exceed the timeout would accept nothing.
+            if first.awaits_pool() {
+                self.refuse_requests(client_id, 0, &refusal);
+            } else if first.refuse_unchecked(&refusal) || is_second_overdue {
+                self.refuse_requests(client_id, 1, &refusal);
+            }
+        }
+    }
+
+    /// Takes the pool's `outcomes` for a [`Part`]. Returns the ids that the pool must evict.
+    pub fn record_outcomes(
+        &mut self,
+        client_id: ClientId,
+        request_number: u64,
+        outcomes: &[Outcome],
+    ) -> Vec<Hash> {
+        let mut retired = self.forwarded.remove(&request_number);
+        let request =
+            retired.as_mut().or_else(|| self.clients.get_mut(&client_id)?.find_request(request_number));
+        let removed_ids = request.expect("a part has a request").record_outcomes(outcomes, &mut self.mempool);
+        let has_more_parts = retired.is_none();
+        retired.into_iter().for_each(|request| self.retire_request(request));
+        match outcomes.iter().find(|outcome| matches!(outcome, Outcome::Refused(_))) {
+            Some(&refusal) => self.refuse_requests(client_id, 0, &Ok(refusal)),
+            None => self.forward_requests(client_id, has_more_parts),
+        }
+        removed_ids
+    }
+
+    pub fn apply_commit(&mut self, input: &ApplicationBlock) {
+        self.mempool.apply_commit(input);
+        if self.clients.is_empty() {
+            return;
+        }
+        let executed_ids = HashSet::<_, IdHasher>::from_iter(&input.block.transaction_ids);
+        let now = Instant::now();
+        for client in self.clients.values_mut() {
+            client.pauses.extend(client.paused_since.take().map(|start| (start, now)));
+            client.pauses.retain(|&(_, end)| now - end < PAUSE_TIMEOUT);
+            for request in &mut client.requests {
+                let ids = request.unchecked.iter().map(|submission| submission.id);
+                request.executed_ids.extend(ids.filter(|id| executed_ids.contains(id)));
+            }
+        }
+        self.scheduled = self.clients.keys().copied().collect();
+        // Only a block ends the rechecks of a transaction, so a checked one must not wait for the rest of its request.
+        for client_id in self.scheduled.clone() {
+            self.forward_requests(client_id, true);
+        }
+    }
+}
