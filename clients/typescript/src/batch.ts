@@ -3,7 +3,7 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { check, computeTransactionId, encodeInteger, normalizeHash } from "./encoding.js";
 import type { Served } from "./endpoints.js";
-import type { ApiError } from "./http.js";
+import { ApiError, getErrorCode } from "./http.js";
 import type { Reader } from "./reader.js";
 import { decodePayload } from "./submit.js";
 import type { Transaction } from "./types.js";
@@ -14,7 +14,22 @@ const MAX_BATCH_RESPONSE_BYTES = 2 << 20;
 /** `expires_at_ms:u64 | payload_length:u32` precedes each payload. */
 const ENTRY_HEADER_BYTES = 12;
 
-/** `error` is the endpoint's unverified refusal. Without it, the transaction is accepted or final. */
+/** The codes of a response, and those of a connection in Node.js, after which nothing of the batch was passed on. */
+const REFUSAL_CODES: unknown[] = [
+  "overloaded",
+  "syncing",
+  "no_quorum",
+  "wrong_chain",
+  "invalid_request",
+  "too_large",
+  "not_found",
+];
+const CONNECT_CODES: unknown[] = ["ECONNREFUSED", "ENOTFOUND"];
+
+/**
+ * `error` is the endpoint's unverified refusal. Without it, the transaction is accepted or final. With the code `timeout`
+ * its outcome is unknown, as for each one that the serving endpoint refuses after another may have received the batch.
+ */
 export interface BatchResult {
   id: string;
   error?: ApiError;
@@ -42,6 +57,18 @@ function encodeEntry(transaction: Transaction): Uint8Array {
   return concatBytes(expiry, encodeInteger("payload_length", payload.length, 4), payload);
 }
 
+function isRefusal(error: unknown): boolean {
+  const cause = error instanceof TypeError ? (error.cause as { code?: unknown } | undefined) : undefined;
+  return REFUSAL_CODES.includes(getErrorCode(error)) || CONNECT_CODES.includes(cause?.code);
+}
+
+function markUnknown({ id, error }: BatchResult): BatchResult {
+  if (!error) return { id };
+  if (error.code === "expired" || error.code === "timeout") return { id, error };
+  const message = `another endpoint may have accepted it, and this one answered ${error.message}`;
+  return { id, error: new ApiError("timeout", message) };
+}
+
 export async function submitBatch(
   reader: Reader,
   transactions: Transaction[],
@@ -54,9 +81,17 @@ export async function submitBatch(
   }
   const ids = transactions.map(computeTransactionId);
   const path = `/v1/transactions/batch?chain_id=${normalizeHash("chain_id", reader.genesis.chain_id)}`;
-  return reader.endpoints.requestAny(async (endpoint, signal) => {
+  // The attempts that may have passed a transaction on.
+  let attemptCount = 0;
+  const served = await reader.endpoints.requestAny<BatchResult[]>(async (endpoint, signal) => {
+    attemptCount++;
     const options = { body, maxBytes: MAX_BATCH_RESPONSE_BYTES, signal };
-    const answers = await endpoint.fetchJson<{ id: string; error?: unknown }[]>(path, options);
+    const answers = await endpoint
+      .fetchJson<{ id: string; error?: unknown }[]>(path, options)
+      .catch((error) => {
+        if (isRefusal(error)) attemptCount--;
+        throw error;
+      });
     check(Array.isArray(answers) && answers.length === ids.length, `expected ${ids.length} results`);
     return ids.map((id, index) => {
       const answer = answers[index];
@@ -65,4 +100,5 @@ export async function submitBatch(
       return { id };
     });
   });
+  return attemptCount > 1 ? { ...served, value: served.value.map(markUnknown) } : served;
 }

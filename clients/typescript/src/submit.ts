@@ -35,9 +35,16 @@ export function decodePayload({ payload }: Transaction): Uint8Array {
   return bytes;
 }
 
-/** Whether every endpoint rejects the transaction itself. No rejection is verified, so fewer decide nothing. */
-function isPermanent(errors: unknown[]): boolean {
-  return errors.every((error) => REJECTION_CODES.includes(getErrorCode(error)));
+function isRejection(error: unknown): boolean {
+  return REJECTION_CODES.includes(getErrorCode(error));
+}
+
+/** Whether `error` is the refusal of the query parameter `chain_id`, and not the log of a CheckTx. */
+function isUnknownParameter(error: unknown): boolean {
+  if (getErrorCode(error) !== "invalid_request") return false;
+  return (
+    String(error).includes("unknown field `chain_id`") && !String(error).includes("the application rejected")
+  );
 }
 
 /**
@@ -59,7 +66,7 @@ async function postTransaction(
   try {
     return await endpoint.fetchJson(`${path}&chain_id=${chainId}`, options);
   } catch (error) {
-    if (getErrorCode(error) !== "invalid_request" || !String(error).includes("chain_id")) throw error;
+    if (!isUnknownParameter(error)) throw error;
   }
   const first = await endpoint.fetchJson<Finality>("/v1/finality/1?level=preliminary", { signal });
   reader.checkSameChain(first?.header?.parent_hash);
@@ -74,10 +81,17 @@ export async function submitTransaction(
 ): Promise<Served<TransactionProof>> {
   const id = computeTransactionId(transaction);
   decodePayload(transaction);
+  // A later rejection does not undo an attempt that may have passed the transaction on. Even a 503 may end a wait.
+  let mayBeSubmitted = false;
+  // No rejection is verified, so it takes those of all endpoints.
+  const isPermanent = (errors: unknown[]) => !mayBeSubmitted && errors.every(isRejection);
   // It returns an error that no retry cures.
   const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome> | Error> => {
     try {
-      const answer = await postTransaction(reader, endpoint, transaction, level, signal);
+      const answer = await postTransaction(reader, endpoint, transaction, level, signal).catch((error) => {
+        mayBeSubmitted ||= !isRejection(error) && getErrorCode(error) !== "overloaded";
+        throw error;
+      });
       const proof = await reader.checkProof(endpoint, answer, id, level, signal);
       return { value: { ...proof, outcome: "included" }, endpoint: endpoint.url };
     } catch (error) {

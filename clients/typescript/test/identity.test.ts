@@ -55,6 +55,26 @@ test("another chain's endpoint does not end the retries at an endpoint that is d
   assert.equal((await client.submit(transaction)).value.finality.header.height, 1);
 });
 
+test("a rejection does not end a submission that an earlier attempt may have passed on", async (context) => {
+  const answers = [serveRefusal(504, "timeout"), serveRefusal(400, "invalid_request")];
+  const validator = new MockValidator(chain);
+  validator.tipHeight = 0;
+  validator.routes.set("/v1/transactions", (request, response) =>
+    (answers.shift() ?? serveJson(proof))(request, response),
+  );
+  const { client } = await startEndpoints(context, [validator.handler], {}, chain.genesis);
+  assert.equal((await client.submit(transaction)).value.finality.header.height, 1);
+});
+
+test("the log of a check is not taken for an older validator", async (context) => {
+  const message = "the application rejected the transaction with code 2: unknown field `chain_id`";
+  const validator = new MockValidator(chain);
+  validator.routes.set("/v1/transactions", serveRefusal(400, "invalid_request", message));
+  const { client } = await startEndpoints(context, [validator.handler], {}, chain.genesis);
+  await assert.rejects(client.submit({ payload: "02", expires_at_ms: Date.now() + 60_000 }), /code 2/);
+  assert.deepEqual(validator.paths, ["/v1/transactions"]);
+});
+
 test("a URL's password is sent as basic authentication, and appears in no result or error", async (context) => {
   const authorizations: unknown[] = [];
   const url = await startServer(context, (request, response) => {

@@ -26,7 +26,21 @@ test("a batch is sent in binary, and fails over until the results match it", asy
   assert.equal(endpoint, endpoints[4]);
   assert.equal(received, "application/octet-stream 000000000000010200000002abcd000000000000000300000000");
   assert.deepEqual(value[0], first);
-  assert.deepEqual([value[1]?.id, value[1]?.error?.code], [second?.id, "overloaded"]);
+  assert.deepEqual([value[1]?.id, value[1]?.error?.code], [second?.id, "timeout"]);
+});
+
+test("a refusal stands only if no other endpoint may have accepted the transaction", async (context) => {
+  const refuseSecond = serveJson([first, { error: { code: "overloaded", message: "full" } }]);
+  const resetConnection: RequestListener = (request) => request.socket.destroy();
+  for (const [handler, expectedCode] of [
+    [serveRefusal(503, "syncing"), "overloaded"],
+    [serveRefusal(504, "timeout"), "timeout"],
+    [resetConnection, "timeout"],
+  ] as const) {
+    const { client } = await startEndpoints(context, [handler, refuseSecond]);
+    const { value } = await client.submitBatch(transactions);
+    assert.deepEqual([value[0], value[1]?.error?.code], [first, expectedCode]);
+  }
 });
 
 test("a batch above a limit is not sent, and splitBatches cuts it", async (context) => {

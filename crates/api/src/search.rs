@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, ClientId, Hash, Height, MAX_BLOCK_EXPIRY_MS, compute_transaction_id};
+use tiercert_types::{Block, ClientId, Hash, Height, MAX_BLOCK_EXPIRY_MS, Transaction};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -194,5 +194,7 @@ fn list_ids(ledger: &Ledger, height: Height, keys: &[Key]) -> Result<Vec<Hash>> 
     let (header, body) = ledger.load_body(height)?;
     let entries = Block::decode_entries(&body).take(header.transaction_count as usize);
     let entries = entries.filter(|(_, expiry)| keys.binary_search_by_key(expiry, |key| key.1).is_ok());
-    Ok(entries.map(|(payload, expires_at_ms)| compute_transaction_id(payload, expires_at_ms)).collect())
+    let build_transaction =
+        |(payload, expires_at_ms)| Transaction { payload: body.slice_ref(payload), expires_at_ms };
+    Ok(Transaction::compute_ids(Vec::from_iter(entries.map(build_transaction)).iter()))
 }

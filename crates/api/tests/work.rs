@@ -9,11 +9,12 @@ mod validator;
 
 use std::{fs, time::Instant};
 
-use client::{EventStream, build_get, build_submission, connect_http2};
+use client::{EventStream, build_get, build_submission, connect_http2, wait_until};
 use futures::future::join_all;
 use http_body_util::BodyExt;
 use serde_json::{Value, json};
 use tiercert_api::Limits;
+use tiercert_types::Transaction;
 use tokio::sync::Mutex;
 use validator::{Validator, build_transactions, get_time_ms};
 
@@ -74,9 +75,8 @@ async fn readers_of_more_blocks_than_the_cache_holds_read_each_a_few_times() {
     assert!(read_bytes < 8 * blocks.len() * BLOCK_BYTES, "{read_bytes}");
 }
 
-#[tokio::test]
-async fn more_resends_than_the_search_can_serve_get_proofs_or_refusals() {
-    let (_process, mut validator) = (PROCESS.lock().await, Validator::start());
+/// Returns a transaction that only a costly search finds.
+fn save_old_blocks(validator: &mut Validator) -> Transaction {
     let start_ms = get_time_ms() - 600_000;
     // With one expiry in all blocks, a search decodes each.
     let build_block = |index: usize| {
@@ -87,7 +87,29 @@ async fn more_resends_than_the_search_can_serve_get_proofs_or_refusals() {
     };
     let transaction = (0..20).map(build_block).collect::<Vec<_>>().pop().unwrap();
     validator.save_block(Some(get_time_ms()), &[]);
-    let start = Instant::now();
+    transaction
+}
+
+#[tokio::test]
+async fn search_of_one_client_passes_the_queued_searches_of_another() {
+    let (_process, mut validator) = (PROCESS.lock().await, Validator::start());
+    let transaction = save_old_blocks(&mut validator);
+    let build_resend = || build_submission("?wait=full&timeout_ms=120000", &transaction);
+    let heavy_requests = Vec::from_iter((0..200).map(|_| validator.spawn_request(build_resend())));
+    let count_finished = || heavy_requests.iter().filter(|request| request.is_finished()).count();
+    let count_arrived =
+        async || validator.get_metric("tiercert_http_waits").await.unwrap() as usize + count_finished();
+    wait_until("the heavy client's requests", async || count_arrived().await >= 200).await;
+    let mut request = build_resend();
+    request.headers_mut().insert("x-forwarded-for", "192.0.2.1".parse().unwrap());
+    assert_eq!(validator.send(request).await.status, 200);
+    assert!(count_finished() < 180, "{}", count_finished());
+}
+
+#[tokio::test]
+async fn more_resends_than_the_search_can_serve_get_proofs_or_refusals() {
+    let (_process, mut validator) = (PROCESS.lock().await, Validator::start());
+    let (transaction, start) = (save_old_blocks(&mut validator), Instant::now());
     assert_eq!(validator.send(build_submission("?wait=full", &transaction)).await.status, 200);
     let query = format!("?wait=full&timeout_ms={}", (50 * start.elapsed()).as_millis().max(2000));
     let mut sender = connect_http2(validator.address, 65_535).await;

@@ -1,6 +1,9 @@
 //! Submission of many transactions in one request.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::Deserialize;
@@ -51,6 +54,27 @@ pub enum ForwardError {
     Sent(#[from] Failure),
 }
 
+impl ForwardError {
+    /// Whether the endpoint has passed on no transaction of the batch.
+    fn is_refusal(&self) -> bool {
+        match self {
+            Self::Unsent(_) => true,
+            Self::Sent(failure) => matches!(
+                failure.get_code(),
+                Some(
+                    "overloaded"
+                        | "syncing"
+                        | "no_quorum"
+                        | "wrong_chain"
+                        | "invalid_request"
+                        | "too_large"
+                        | "not_found"
+                )
+            ),
+        }
+    }
+}
+
 impl From<ForwardError> for Failure {
     fn from((ForwardError::Unsent(failure) | ForwardError::Sent(failure)): ForwardError) -> Self {
         failure
@@ -95,7 +119,9 @@ impl Client {
     /// Submits up to 4,096 transactions of up to 1 MiB together, as [`split_batches`] yields them. An acceptance
     /// promises nothing durable. It fails over unless an endpoint answers for each transaction.
     ///
-    /// After an `overloaded` result no later transaction has entered the pool, so resending from there keeps the order.
+    /// From an `overloaded`, `syncing` or `no_quorum` result on, this call has passed on no transaction, so resending
+    /// from there keeps the order. With `timeout` the outcome is unknown, as for each one that the serving endpoint
+    /// refuses after another may have received the batch.
     pub async fn submit_batch(&self, transactions: &[Transaction]) -> Result<Served<BatchResults>, Error> {
         let mut sizes = transactions.iter().map(|transaction| transaction.payload.len());
         if let Some(byte_count) = sizes.find(|&byte_count| byte_count > MAX_PAYLOAD_BYTES) {
@@ -108,18 +134,36 @@ impl Client {
             &Transaction::compute_ids(transactions.iter()),
             &format_batch_path(&self.get_genesis().chain_id),
         );
+        // The attempts that may have passed a transaction on.
+        let attempt_count = &AtomicUsize::new(0);
         let submit = |index: usize| async move {
+            attempt_count.fetch_add(1, Relaxed);
             let endpoint = &self.endpoints.list[index];
             let results =
-                post_batch(endpoint.post(path), transactions, self.endpoints.get_request_timeout()).await?;
-            let checked = results.into_iter().zip(ids).map(|(result, expected)| match result {
+                post_batch(endpoint.post(path), transactions, self.endpoints.get_request_timeout()).await;
+            if results.as_ref().is_err_and(ForwardError::is_refusal) {
+                attempt_count.fetch_sub(1, Relaxed);
+            }
+            let checked = results?.into_iter().zip(ids).map(|(result, expected)| match result {
                 Ok(id) if id != *expected => {
                     Err(Failure::Invalid(format!("expected id {expected}, received {id}")))
                 }
                 result => Ok(result.map_err(|failure| endpoint.path_filter.redact_failure(failure))),
             });
-            checked.collect()
+            checked.collect::<Result<BatchResults, _>>()
         };
-        self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, submit).await
+        let mut served =
+            self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, submit).await?;
+        if attempt_count.load(Relaxed) > 1 {
+            let failures = served.value.iter_mut().filter_map(|result| result.as_mut().err());
+            for failure in
+                failures.filter(|failure| !matches!(failure.get_code(), Some("expired" | "timeout")))
+            {
+                let message =
+                    format!("another endpoint may have accepted it, and this one answered {failure}");
+                *failure = Failure::Refused { code: "timeout".into(), message };
+            }
+        }
+        Ok(served)
     }
 }

@@ -1,6 +1,9 @@
 //! Submission. Every retry sends the same payload and expiry, so the chain includes it at most once.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -42,6 +45,11 @@ fn is_rejection(error: &EndpointError) -> bool {
 fn is_possibly_expired(transaction: &Transaction, failure: &Failure) -> bool {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     failure.get_code() == Some("expired") || Duration::from_millis(transaction.expires_at_ms) < now
+}
+
+/// Whether `message` is the refusal of the query parameter `chain_id`, and not the log of a CheckTx.
+fn is_unknown_parameter(message: &str) -> bool {
+    message.contains("unknown field `chain_id`") && !message.starts_with("the application rejected")
 }
 
 #[derive(Serialize)]
@@ -110,9 +118,13 @@ impl Client {
                 search_request.notify_one();
             }
         };
+        // A later rejection does not undo an attempt that may have passed the transaction on. Even a 503 may end a wait.
+        let may_be_submitted = AtomicBool::new(false);
         let should_retry = |errors: &[EndpointError]| {
             *submission_errors.lock() = errors.to_vec();
-            !errors.iter().all(is_rejection)
+            let is_refused = |error| is_rejection(error) || error.failure.get_code() == Some("overloaded");
+            may_be_submitted.fetch_or(!errors.iter().all(is_refused), Relaxed);
+            may_be_submitted.load(Relaxed) || !errors.iter().all(is_rejection)
         };
         let submission_loop = self.submit_to_each(transaction, level, Some(&should_retry), report_failure);
         // It runs beside the submissions, because a silent endpoint holds its attempt for the whole timeout.
@@ -198,11 +210,26 @@ impl Client {
         };
         match send_submission(&parameters).await {
             Err(Failure::Refused { code, message })
-                if code == "invalid_request" && message.contains("chain_id") => {}
+                if code == "invalid_request" && is_unknown_parameter(&message) => {}
             result => return result,
         }
         let first: Finality = self.endpoints.fetch_path(index, "/v1/finality/1?level=preliminary").await?;
         check_same_chain(&first.header.parent_hash, &chain_id)?;
         send_submission(&parameters[1..]).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_of_a_check_is_not_taken_for_an_older_validator() {
+        assert!(is_unknown_parameter("Failed to deserialize query string: unknown field `chain_id`"));
+        for log in ["the signature is for another chain_id", "unknown field `chain_id`"] {
+            assert!(!is_unknown_parameter(&format!(
+                "the application rejected the transaction with code 2: {log}"
+            )));
+        }
     }
 }

@@ -2,12 +2,12 @@
 
 use serde_json::json;
 use tiercert_client::{
-    Error, split_batches,
+    Error, Options, split_batches,
     testing::{Behavior, build_chain},
 };
 use tiercert_types::Transaction;
 
-use crate::{assert_invalid, get_options, start_endpoints, tamper_with};
+use crate::{SHORT_TIMEOUT, assert_invalid, get_options, start_endpoints, tamper_with};
 
 fn build_transactions(count: u64, payload_bytes: usize) -> Vec<Transaction> {
     let build = |expires_at_ms| Transaction { payload: vec![1; payload_bytes].into(), expires_at_ms };
@@ -26,6 +26,22 @@ async fn a_batch_fails_over_and_has_a_result_for_each_transaction() {
     assert_eq!(served.value[..2], [0, 1].map(|index| Ok(transactions[index].compute_id())));
     assert_eq!(served.value[2].as_ref().unwrap_err().get_code(), Some("overloaded"));
     assert_eq!(*second.state.submissions.lock(), transactions);
+}
+
+#[tokio::test]
+async fn a_refusal_is_unknown_if_another_endpoint_may_have_accepted_the_transaction() {
+    for first_behavior in [Behavior::Refusing(504, "timeout"), Behavior::Silent, Behavior::Endless] {
+        let refusing = tamper_with(|path, value| {
+            if path.ends_with("batch") {
+                value[1] = json!({"error": {"code": "overloaded", "message": "full"}})
+            }
+        });
+        let options = Options { hedge_delay: SHORT_TIMEOUT, ..get_options() };
+        let (client, _endpoints) = start_endpoints(&build_chain(1), [first_behavior, refusing], options);
+        let results = client.submit_batch(&build_transactions(2, 5)).await.unwrap().value;
+        assert!(results[0].is_ok());
+        assert_eq!(results[1].as_ref().unwrap_err().get_code(), Some("timeout"));
+    }
 }
 
 #[tokio::test]

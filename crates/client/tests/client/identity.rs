@@ -42,6 +42,25 @@ async fn a_transaction_reaches_only_its_own_chain_on_current_and_older_validator
 }
 
 #[tokio::test]
+async fn a_rejection_does_not_end_a_submission_that_an_earlier_attempt_may_have_passed_on() {
+    let (client, [endpoint]) =
+        start_endpoints(&build_chain(1), [Behavior::Refusing(504, "timeout")], get_options());
+    let submission = tokio::spawn(async move {
+        client.submit_and_wait(&build_transaction(1, 0), Level::Full, LONG_TIMEOUT).await
+    });
+    let count_submissions =
+        || endpoint.state.requests.lock().iter().filter(|(_, path, _)| path == "/v1/transactions").count();
+    for behavior in [Behavior::Refusing(400, "invalid_request"), Behavior::Honest] {
+        let expected_count = count_submissions() + 2;
+        while count_submissions() < expected_count && !submission.is_finished() {
+            tokio::time::sleep(SHORT_TIMEOUT).await;
+        }
+        endpoint.set_behavior(behavior);
+    }
+    submission.await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn one_rejection_does_not_end_the_retries_at_an_endpoint_that_is_slow() {
     for code in ["wrong_chain", "invalid_request"] {
         let options = Options { request_timeout: SHORT_TIMEOUT, ..get_options() };
