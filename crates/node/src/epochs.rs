@@ -1,15 +1,22 @@
 //! The keys of this node, and the epochs that its log holds.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Weak},
+    thread,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
-use tiercert_crypto::{BlsScheme, Claim, TransportSecret, Verifier};
+use tiercert_crypto::{BlsScheme, Claim, Scheme, TransportSecret, Verifier};
 use tiercert_network::PROTOCOL_VERSION;
 use tiercert_protocol::{EpochSource, FullProof, NodeIdentity};
 use tiercert_storage::Reader;
 use tiercert_types::{Epoch, EpochInfo, EpochStart, Genesis, Height, PeerId, PublicKey, ValidatorIndex};
 
 use crate::{ceremony::CeremonyThread, threads::spawn_thread};
+
+/// Between two reads of a share that a validator lacks.
+const SHARE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct StoredEpochs {
     pub genesis: Arc<Genesis>,
@@ -72,6 +79,25 @@ impl StoredEpochs {
             .ok()
     }
 
+    /// Gives `scheme` its share once that is stored, as after the repair of the blocks from which it is derived.
+    fn spawn_share_poller(&self, scheme: Weak<BlsScheme>, info: Arc<EpochInfo>, index: ValidatorIndex) {
+        let (ceremony, epoch) = (self.ceremony.clone(), info.epoch);
+        let poll_share = move || {
+            while scheme.strong_count() > 0 {
+                if let Some((share, scheme)) = ceremony.read_share(&info).zip(scheme.upgrade()) {
+                    scheme
+                        .set_share(index.as_usize(), share)
+                        .expect("a stored share is found by its public keys");
+                    return tracing::info!(%epoch, "this validator now has its threshold share");
+                }
+                thread::sleep(SHARE_POLL_INTERVAL);
+            }
+        };
+        if let Err(error) = spawn_thread("keys", poll_share) {
+            tracing::warn!(%epoch, "this validator takes its threshold share only at a restart: {error:#}");
+        }
+    }
+
     pub fn read_info(&self, epoch: Epoch) -> Option<Arc<EpochInfo>> {
         match epoch {
             Epoch::ZERO => Some(Arc::new((&*self.genesis).into())),
@@ -84,7 +110,11 @@ impl EpochSource for StoredEpochs {
     fn find_identity(&self, info: &Arc<EpochInfo>) -> Option<NodeIdentity> {
         let prepared = self.prepared_scheme.lock().take().filter(|(prepared_info, _)| prepared_info == info);
         let scheme = prepared.map(|(_, scheme)| scheme).or_else(|| self.create_scheme(info))?;
-        Some(NodeIdentity { index: self.find_own_index(info)?, scheme: Arc::new(scheme) })
+        let (index, scheme) = (self.find_own_index(info)?, Arc::new(scheme));
+        if !scheme.has_share() {
+            self.spawn_share_poller(Arc::downgrade(&scheme), info.clone(), index);
+        }
+        Some(NodeIdentity { index, scheme })
     }
 
     fn read_start(&self, epoch: Epoch) -> Option<Arc<EpochStart>> {

@@ -10,7 +10,7 @@
 //! | `watchdog` | reports a hung disk, and bounds the time of the exit |
 //! | `combine` | checks and merges threshold shares |
 //! | `ceremony` | evaluates changes of the validator set, and takes part in them |
-//! | `keys` | decodes the keys of the next epoch, once |
+//! | `keys` | decodes the keys of the next epoch, once, or waits for a missing share |
 //! | `http` | the client API, the operator's [`control`] socket and the gateway |
 //! | `application`, `results` | execute blocks in the application, and store its results |
 //! | `results-repair` | fetches lost results from other nodes |

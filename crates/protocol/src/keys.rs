@@ -318,9 +318,11 @@ impl Signer {
         self.votes.get_or_sign(statement, |statement| self.scheme.sign_vote(statement));
     }
 
-    /// Likewise for [`Signer::sign_share`].
+    /// Likewise for [`Signer::sign_share`]. The scheme may get its share later, and no invalid one must stay in the cache.
     pub fn presign_share(&self, id: BlockId) {
-        self.shares.get_or_sign(id.to_statement(), |statement| self.scheme.sign_share(statement));
+        if self.scheme.has_share() {
+            self.shares.get_or_sign(id.to_statement(), |statement| self.scheme.sign_share(statement));
+        }
     }
 
     pub fn sign_proposal(&self, permit: ProposalPermit, proposal: &mut VerifiedProposal) {

@@ -4,11 +4,11 @@ mod force;
 mod handover;
 mod messages;
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tiercert_consensus::{Phase, Verified};
+use tiercert_consensus::{Phase, SharePermit, Verified};
 use tiercert_types::{
     Certificate, ClientId, DrainError, EpochInfo, Hash, Health, NotReadyReason, Refusal, State, Statement,
     Transaction, ValidatorIndex,
@@ -82,6 +82,8 @@ pub struct Validator {
     shutdown: Option<Shutdown>,
     drain: Drain,
     endorsements: Endorsements,
+    /// Those of the blocks that are not full, while the scheme lacks its share.
+    unused_share_permits: VecDeque<SharePermit>,
     has_revoked_votes: bool,
     deadline_us: u64,
     /// `deadline_us`, while the driver waits for it.
@@ -160,6 +162,7 @@ impl Validator {
             shutdown: None,
             drain: Drain::default(),
             endorsements: Endorsements::default(),
+            unused_share_permits: VecDeque::new(),
             has_revoked_votes: false,
             sync_started_at_us: None,
             sync_latency: SyncLatency::default(),
@@ -589,7 +592,12 @@ impl Validator {
                 self.proposals.get_assembly(&block.header).map(|assembly| assembly.get_start_us());
             traces.record_valid_block(&block.header, arrived_at_us, context.now);
         }
-        while let Some(permit) = self.drain.take_permit(chain).or_else(|| self.agreement.take_permit()) {
+        let has_share = self.node.scheme.has_share();
+        self.unused_share_permits.retain(|permit| permit.get_block().height > chain.get_full_height());
+        while let Some(permit) = (self.unused_share_permits.pop_front_if(|_| has_share).map(Permit::Share))
+            .or_else(|| self.drain.take_permit(chain))
+            .or_else(|| self.agreement.take_permit())
+        {
             outbox.timers.start(0);
             if outbox.is_silent
                 && matches!(permit, Permit::Vote(vote) if vote.get_statement().get_view().is_some())
@@ -627,7 +635,7 @@ impl Validator {
                     overlay.cast_vote(permit, chain, context);
                     traces.record_vote(&permit.get_statement(), chain, context.now);
                 }
-                Permit::Share(_) if !self.node.scheme.has_share() => {}
+                Permit::Share(permit) if !has_share => self.unused_share_permits.push_back(permit),
                 Permit::Share(permit) => self.threshold.cast_share(permit),
             }
         }
@@ -637,6 +645,7 @@ impl Validator {
             overlay.revoke_votes(chain, outbox);
             self.threshold.revoke_shares(chain);
             self.drain.revoke_permits();
+            self.unused_share_permits.clear();
         }
     }
 

@@ -52,7 +52,7 @@ pub struct BlsScheme {
     checker: ShareChecker,
     interpolator: OnceLock<Interpolator>,
     vote_secret: VoteSecret,
-    share_secret: ShareSecret,
+    share_secret: OnceLock<ShareSecret>,
     transport_key_pair: Ed25519KeyPair,
 }
 
@@ -91,20 +91,15 @@ impl BlsScheme {
         check_validator_fields(&info).map_err(Error::InvalidGenesis)?;
         let (index, validator_count) = (index.as_usize(), info.members.len());
         let member = info.members.get(index).ok_or(Error::UnknownValidator { index, validator_count })?;
-        let share_secret = share_secret.into();
         for (field, is_matching) in [
             ("vote_key", member.vote_key == vote_secret.get_public_key()),
             ("transport_key", member.transport_key == transport_secret.get_public_key()),
-            (
-                "share_keys",
-                share_secret.as_ref().is_none_or(|share| member.share_keys == share.get_public_keys()),
-            ),
         ] {
             if !is_matching {
                 return Err(Error::SecretMismatch { field, index });
             }
         }
-        Ok(Self {
+        let scheme = Self {
             equation_checker: EquationChecker::new(keys.group_key),
             checker: ShareChecker::new(info.clone()),
             chain_id,
@@ -112,9 +107,23 @@ impl BlsScheme {
             keys,
             interpolator: OnceLock::new(),
             vote_secret,
-            share_secret: share_secret.unwrap_or(ShareSecret(Vec::new())),
+            share_secret: OnceLock::new(),
             transport_key_pair: transport_secret.to_key_pair(),
-        })
+        };
+        share_secret.into().map_or(Ok(()), |share| scheme.set_share(index, share))?;
+        Ok(scheme)
+    }
+
+    /// Adds the share of the own `index` to a scheme that lacks it.
+    pub fn set_share(&self, index: usize, share_secret: ShareSecret) -> Result<(), Error> {
+        let member = &self.info.members[index];
+        if member.vote_key != self.vote_secret.get_public_key()
+            || member.share_keys != share_secret.get_public_keys()
+        {
+            return Err(Error::SecretMismatch { field: "share_keys", index });
+        }
+        self.share_secret.get_or_init(|| share_secret);
+        Ok(())
     }
 
     /// As [`Scheme::check_shares`] with [`CheckMethod::Batch`], but with a fixed search method if one is given.
@@ -235,11 +244,12 @@ impl Scheme for BlsScheme {
     }
 
     fn has_share(&self) -> bool {
-        !self.share_secret.0.is_empty()
+        self.share_secret.get().is_some()
     }
 
     fn sign_share(&self, statement: &Statement) -> Share {
-        self.share_secret.sign_point(&self.hash_statement(Domain::Group, statement))
+        let sign = |secret: &ShareSecret| secret.sign_point(&self.hash_statement(Domain::Group, statement));
+        self.share_secret.get().map_or(Share(Vec::new()), sign)
     }
 
     fn sign_digest(&self, digest: &Hash) -> TransportSignature {

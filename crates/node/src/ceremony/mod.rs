@@ -115,6 +115,11 @@ impl CeremonyThread {
         self.files.get_vote_secret()
     }
 
+    /// Returns this node's share in the epoch `info`, if that is stored.
+    pub fn read_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
+        self.files.read_share(info)
+    }
+
     /// Returns this node's share in the epoch `info`, whose preceding blocks must be stored or published.
     ///
     /// If the share is not derived yet, this waits for the thread, unless that lacks a block or its disk fails.
