@@ -1,6 +1,6 @@
 //! The nodes that the network admits although no adjacent epoch lists them.
 
-use std::{collections::HashSet, net::SocketAddr};
+use std::{collections::HashSet, net::SocketAddr, sync::Arc};
 
 use rand::seq::SliceRandom;
 use tiercert_network::PeerInfo;
@@ -20,14 +20,24 @@ pub struct OtherPeers {
 }
 
 impl OtherPeers {
-    /// Takes an `ended` epoch, which is later than those that it took before.
-    pub fn record_leavers(&mut self, ended: &EpochInfo, current: &EpochInfo) {
+    /// Takes `ended_epochs`, the latest first, which are later than those that it took before. It stops at a full list.
+    pub fn record_leavers(
+        &mut self,
+        ended_epochs: impl IntoIterator<Item = Arc<EpochInfo>>,
+        current: &EpochInfo,
+    ) {
         let mut known_ids = HashSet::<_>::from_iter(current.members.iter().map(Member::get_peer_id));
-        let members = ended.members.iter().chain(&self.former_members);
-        let leavers = members.filter(|member| known_ids.insert(member.get_peer_id()));
-        let strip_share_keys = |member: &Member| Member { share_keys: Vec::new(), ..member.clone() };
-        self.former_members =
-            leavers.take(current.members.len().max(MIN_FORMER_COUNT)).map(strip_share_keys).collect();
+        let mut list_unknown = |members: &[Member]| {
+            let unknown = members.iter().filter(|member| known_ids.insert(member.get_peer_id()));
+            Vec::from_iter(unknown.map(|member| Member { share_keys: Vec::new(), ..member.clone() }))
+        };
+        let max_count = current.members.len().max(MIN_FORMER_COUNT);
+        let mut leavers = Vec::from_iter(
+            ended_epochs.into_iter().flat_map(|ended| list_unknown(&ended.members)).take(max_count),
+        );
+        leavers.extend(list_unknown(&self.former_members));
+        leavers.truncate(max_count);
+        self.former_members = leavers;
     }
 
     /// Adds one of the `callers` at random. At the limit it replaces the oldest guest, so that none can keep its place.

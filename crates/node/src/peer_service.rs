@@ -25,9 +25,6 @@ use crate::{
 /// With the value 1, all peer traffic goes over TCP: for networks that block UDP, and for comparisons.
 const DISABLE_DATAGRAMS_VARIABLE: &str = "TIERCERT_DISABLE_DATAGRAMS";
 
-/// A start reads the leavers of this many epochs.
-const FORMER_EPOCH_COUNT: u64 = 16;
-
 pub struct PeerService {
     pub network: Network,
     pub epochs: Arc<StoredEpochs>,
@@ -103,12 +100,10 @@ impl PeerService {
             is_next_epoch_reported: false,
             protocol_peers: Vec::new(),
         };
-        let epochs = current.epoch.saturating_sub(FORMER_EPOCH_COUNT).iter_through(current.epoch);
-        for ended in
-            epochs.filter(|&epoch| epoch < current.epoch).filter_map(|epoch| service.epochs.read_info(epoch))
-        {
-            service.others.record_leavers(&ended, &current);
-        }
+        let ended_epochs = Epoch::ZERO.iter_through(current.epoch).rev().skip(1);
+        service
+            .others
+            .record_leavers(ended_epochs.filter_map(|epoch| service.epochs.read_info(epoch)), &current);
         service.enter_epoch(current);
         Ok(service)
     }
@@ -119,7 +114,7 @@ impl PeerService {
         let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
         self.previous = known.cloned().or_else(read_previous);
         self.warn_of_moved_port(&info);
-        self.others.record_leavers(&self.current, &info);
+        self.others.record_leavers([self.current.clone()], &info);
         self.others.guests.retain(|guest| info.find_index(guest.id).is_none());
         self.network.set_settings(create_settings(&info));
         (self.directory, self.current, self.next) = (PeerDirectory::new(&info), info, None);
