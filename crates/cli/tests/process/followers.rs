@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub struct TestFollower {
-    process: Process,
+    pub process: Process,
     pub api_url: String,
     _port: PortRange,
 }
@@ -45,7 +45,10 @@ fn follower_of_a_follower_serves_clients_fails_over_and_refuses_without_a_quorum
     let mut cluster = TestCluster::start(4);
     let early_proof = cluster.save_transaction(0, "before the followers");
     let first = start_follower(&cluster, "first", &[0, 1].map(|index| cluster.get_api_url(index)));
-    cluster.workspace.run("keygen --dir second --region east --address 127.0.0.1:9");
+    let peer_port = PortRange::reserve(1, None).unwrap();
+    cluster
+        .workspace
+        .run(&format!("keygen --dir second --region east --address 127.0.0.1:{}", peer_port.get_port(0)));
     let second = start_follower(&cluster, "second", std::slice::from_ref(&first.api_url));
     let api_url = &second.api_url;
     assert_retained(api_url, &early_proof);
