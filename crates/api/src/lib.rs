@@ -50,5 +50,6 @@ pub use command::{Command, Outcomes};
 pub use ledger::Ledger;
 pub use retention::{CeremonyStore, PruningLimit};
 pub use server::serve;
+pub use state::count_spare_descriptors;
 pub use steady_clock::SteadyInstant;
 pub use tiercert_types::{Limits, Outcome, Submission};

@@ -23,7 +23,7 @@ use crate::{
     waits::Waits,
 };
 
-/// Clients leave two file descriptors for each validator, and these for storage and for refused connections.
+/// Clients leave two file descriptors for each validator, and these for storage, upstreams and refused connections.
 const BASE_DESCRIPTOR_COUNT: u64 = 128;
 /// The connections that keep the status and the metrics reachable under any descriptor limit.
 const MIN_CONNECTION_LIMIT: u64 = 64;
@@ -67,10 +67,20 @@ pub(crate) struct ApiState {
     pub start_time_s: f64,
 }
 
+fn get_descriptor_limit() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 fn compute_connection_limit(max_connections: usize, descriptor_limit: u64, validator_count: usize) -> usize {
     let reserved_count = 2 * validator_count as u64 + BASE_DESCRIPTOR_COUNT;
     let available = descriptor_limit.saturating_sub(reserved_count).max(MIN_CONNECTION_LIMIT);
     max_connections.min(available.try_into().unwrap_or(usize::MAX))
+}
+
+/// The file descriptors of this process that are neither reserved nor within the connection limit of `limits`.
+pub fn count_spare_descriptors(limits: &Limits, validator_count: usize) -> usize {
+    compute_connection_limit(usize::MAX, get_descriptor_limit(), validator_count)
+        .saturating_sub(limits.max_connections)
 }
 
 impl ApiState {
@@ -80,10 +90,9 @@ impl ApiState {
         commands: mpsc::Sender<Command>,
         limits: Limits,
     ) -> Self {
-        let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         let connection_limit = compute_connection_limit(
             limits.max_connections,
-            descriptor_limit.unwrap_or(u64::MAX),
+            get_descriptor_limit(),
             ledger.get_epoch_info().members.len(),
         );
         let request_limit =

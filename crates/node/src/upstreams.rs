@@ -24,8 +24,6 @@ pub struct Upstreams {
     chain_id: Hash,
     endpoints: Option<Endpoints>,
     gateway: Option<Arc<GatewayClient>>,
-    /// It stays the same in later epochs.
-    count: usize,
 }
 
 enum Upstream<'a> {
@@ -38,18 +36,18 @@ impl Upstreams {
     pub fn new(config: &NodeConfig, gateway: Option<Arc<GatewayClient>>) -> Result<Self> {
         let endpoints =
             (!config.upstreams.is_empty()).then(|| Endpoints::new(&config.upstreams, Options::default()));
-        // One index stays for the peers that a stalled node finds later.
-        let peer_count = gateway.as_ref().map_or(0, |gateway| gateway.get_peer_count().max(1));
         Ok(Self {
             chain_id: config.chain_id,
             endpoints: endpoints.transpose().context("upstreams is invalid")?,
-            count: (config.upstreams.len() + peer_count).max(1),
             gateway,
         })
     }
 
+    /// It grows with the validator set, and never falls, so that every index stays valid.
     pub fn get_count(&self) -> usize {
-        self.count
+        // One index stays for the peers that a stalled node finds later.
+        let peer_count = self.gateway.as_ref().map_or(0, |gateway| gateway.get_max_peer_count().max(1));
+        (self.get_url_count() + peer_count).max(1)
     }
 
     /// The URLs are without their passwords.
@@ -70,7 +68,7 @@ impl Upstreams {
     }
 
     fn select_upstream(&self, index: usize) -> Upstream<'_> {
-        let (index, url_count) = (index % self.count, self.get_url_count());
+        let (index, url_count) = (index % self.get_count(), self.get_url_count());
         let has_peers = self.gateway.as_ref().is_some_and(|gateway| gateway.get_peer_count() > 0);
         match &self.endpoints {
             Some(endpoints) if index < url_count || !has_peers => Upstream::Url(endpoints, index % url_count),

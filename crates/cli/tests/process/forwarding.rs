@@ -1,14 +1,18 @@
 //! The submissions of a follower's clients, on real processes.
 
+use std::{fs, io::Read, process::Command, thread, time::Duration};
+
+use rustix::process::Signal;
 use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_types::{Level, State};
 
 use crate::{
     followers::{start_follower, start_follower_on},
+    probes::open_request,
     support::{
-        TestCluster, create_transaction, fetch_json, finalize_transaction, send_request, wait_for,
-        wait_for_status,
+        EXECUTABLE, TestCluster, create_transaction, fetch_json, finalize_transaction, send_request,
+        wait_for, wait_for_status,
     },
 };
 
@@ -110,4 +114,34 @@ fn drain_of_a_follower_succeeds_only_once_its_transactions_are_saved() {
     assert_eq!(send_request(&url, Some(&create_transaction("refused"))).0, 503);
     cluster.workspace.run(&format!("{command} --undo"));
     finalize_transaction(cluster.get_genesis(), api_url, "after the undo", Level::Full);
+}
+
+#[test]
+fn forwards_of_many_clients_stay_within_the_reserve_of_file_descriptors() {
+    const CLIENT_COUNT: usize = 200;
+    const RESERVED_COUNT: usize = 2 * 4 + 128;
+    let cluster = TestCluster::start(4);
+    let mut follower = start_follower(&cluster, "follower", &[cluster.get_api_url(0)]);
+    follower.process.send_signal(Signal::KILL);
+    wait_for("the exit", || follower.process.poll_exit());
+    let mut command = Command::new("sh");
+    command.args(["-c", "ulimit -n 1024 && exec \"$0\" node --config follower/config.toml", EXECUTABLE]);
+    follower.process = cluster.workspace.spawn_command(command);
+    wait_for_status(&follower.api_url, |status| status.state == State::Ready);
+
+    cluster.processes.pause(&[0]);
+    let mut connections = Vec::from_iter((0..CLIENT_COUNT).map(|client| {
+        let body = create_transaction(&client.to_string()).to_string();
+        let headers =
+            format!("host: follower\r\nx-forwarded-for: 192.0.2.{client}\r\ncontent-length: {}", body.len());
+        open_request(&follower.api_url, &format!("POST /v1/transactions HTTP/1.1\r\n{headers}\r\n\r\n{body}"))
+    }));
+    let directory = format!("/proc/{}/fd", follower.process.get_pid().as_raw_nonzero());
+    for _ in 0..10 {
+        let descriptor_count = fs::read_dir(&directory).unwrap().count();
+        assert!(descriptor_count <= CLIENT_COUNT + RESERVED_COUNT, "{descriptor_count} descriptors");
+        thread::sleep(Duration::from_millis(50));
+    }
+    cluster.processes.resume(&[0]);
+    connections.iter_mut().for_each(|connection| connection.read_exact(&mut [0]).unwrap());
 }

@@ -19,7 +19,7 @@ use futures::{
     future::LocalBoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use tiercert_api::{Command, Outcome};
+use tiercert_api::{Command, Outcome, count_spare_descriptors};
 use tiercert_client::Failure;
 use tiercert_protocol::{
     DrainStatus, Entry, ProcessState, Start,
@@ -52,8 +52,11 @@ use crate::{
 };
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// The most batches of transactions in progress. Each holds one connection to an upstream.
+/// The bounds of the limit on batches in progress, of transactions and of chunks. Each holds one connection to an upstream.
+const MIN_FORWARD_COUNT: usize = 2;
 const MAX_FORWARD_COUNT: usize = 1024;
+/// The part of the API's reserve of file descriptors that is for those connections.
+const FORWARD_DESCRIPTOR_COUNT: usize = 32;
 /// By how much an upstream's clock may be ahead of this node's when it calls a transaction expired.
 const MAX_CLOCK_LEAD_MS: u64 = 2500;
 
@@ -94,6 +97,7 @@ pub fn run_follower(
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let mut driver = Driver {
         preliminary_height: inherited_height,
+        forward_limit: compute_forward_limit(node, upstreams),
         forwarder,
         drain,
         node,
@@ -114,6 +118,14 @@ pub fn run_follower(
     // A name resolution in progress must not delay the exit.
     runtime.shutdown_background();
     Ok(result?.then_some(Promotion { start, early_messages }))
+}
+
+/// Idle connections stay open, so each URL may hold this many at once.
+fn compute_forward_limit(node: &Node, upstreams: &Upstreams) -> usize {
+    let spare_count =
+        count_spare_descriptors(&node.config.api.limits, node.ledger.get_epoch_info().members.len());
+    let limit = FORWARD_DESCRIPTOR_COUNT.saturating_add(spare_count) / upstreams.get_url_count().max(1);
+    limit.clamp(MIN_FORWARD_COUNT, MAX_FORWARD_COUNT)
 }
 
 fn build_context(follower: &Follower, upstreams: &Upstreams, height: Height) -> forwarding::Context {
@@ -145,6 +157,8 @@ struct Driver<'a> {
     forwarder: Forwarder,
     forward_answers: FuturesUnordered<LocalBoxFuture<'a, (StreamKey, Vec<Answer>)>>,
     chunk_posts: FuturesUnordered<LocalBoxFuture<'a, ()>>,
+    /// For both together. Chunks get half of it at most.
+    forward_limit: usize,
     chunk_sender: ChunkSender,
     /// That of the ledger. The validator of this process may have published more than `follower` has received.
     preliminary_height: Height,
@@ -255,6 +269,7 @@ impl Driver<'_> {
     fn advance(&mut self) -> tokio::time::Instant {
         // This stores and logs new damage. The repairer reads it from storage.
         self.node.damage.take_input();
+        self.follower.raise_upstream_count(self.upstreams.get_count());
         let deadline_us = self.follower.advance(self.node.clock.read());
         let mut last_slot = None;
         while let Some(output) = self.follower.take_output() {
@@ -298,7 +313,8 @@ impl Driver<'_> {
         }
         self.forwarder.poll_timers(context);
         // The validator that replaces this follower sends the pool itself.
-        while self.forward_answers.len() < MAX_FORWARD_COUNT
+        while self.forward_answers.len() + self.chunk_posts.len().min(self.forward_limit / 2)
+            < self.forward_limit
             && !self.follower.has_joined()
             && let Some(Batch { key, upstream, transactions, via }) = self.forwarder.start_batch(context)
         {
@@ -418,7 +434,7 @@ impl Driver<'_> {
             }
             Command::Evict(id) => forwarder.evict_transaction(id),
             // The joiner repeats what is dropped.
-            Command::RelayChunks { .. } if chunk_posts.len() >= MAX_FORWARD_COUNT / 2 => {}
+            Command::RelayChunks { .. } if chunk_posts.len() >= self.forward_limit / 2 => {}
             Command::RelayChunks { batch, .. } => {
                 chunk_posts.push(post_batch(upstreams, context.current_upstream, batch).boxed_local())
             }

@@ -35,6 +35,8 @@ pub struct GatewayClient {
     /// The other members of the present epoch, in order of preference. Without guests, it is empty if they do not admit this node.
     peers: Mutex<Vec<PeerId>>,
     guest_count: AtomicUsize,
+    /// The greatest length that `peers` has had.
+    max_peer_count: AtomicUsize,
 }
 
 /// Removes the entry of a request that has ended or was cancelled.
@@ -63,18 +65,30 @@ fn convert_to_failure(answer: Answer) -> Failure {
 
 impl GatewayClient {
     pub fn new(completions: mpsc::Sender<Completion>) -> Arc<Self> {
-        let (replies, peers, guest_count) = Default::default();
-        Arc::new(Self { completions, next_id: AtomicU64::new(rand::random()), replies, peers, guest_count })
+        let (replies, peers, guest_count, max_peer_count) = Default::default();
+        Arc::new(Self {
+            completions,
+            next_id: AtomicU64::new(rand::random()),
+            replies,
+            peers,
+            guest_count,
+            max_peer_count,
+        })
     }
 
     /// The `guests` get the first indices.
     pub fn set_peers(&self, guests: Vec<PeerId>, members: Vec<PeerId>) {
         self.guest_count.store(guests.len(), Relaxed);
+        self.max_peer_count.fetch_max(guests.len() + members.len(), Relaxed);
         *self.peers.lock() = [guests, members].concat();
     }
 
     pub fn get_guest_count(&self) -> usize {
         self.guest_count.load(Relaxed)
+    }
+
+    pub fn get_max_peer_count(&self) -> usize {
+        self.max_peer_count.load(Relaxed)
     }
 
     pub fn get_peer_count(&self) -> usize {

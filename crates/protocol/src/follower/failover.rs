@@ -24,7 +24,7 @@ const MIN_RETURN_DELAY_US: u64 = 30_000_000;
 const MAX_RETURN_DELAY_US: u64 = 960_000_000;
 
 pub struct Failover {
-    upstream_count: usize,
+    pub upstream_count: usize,
     pub current: usize,
     /// Equal to `current` if there is no other upstream.
     pub second: usize,

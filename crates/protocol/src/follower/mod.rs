@@ -78,6 +78,19 @@ impl Follower {
         })
     }
 
+    /// The peers of a leaver are its upstreams, so their number grows with the validator set.
+    pub fn raise_upstream_count(&mut self, upstream_count: usize) {
+        if upstream_count > self.failover.upstream_count {
+            self.failover.upstream_count = upstream_count;
+            if self.failover.second == self.failover.current {
+                self.failover.replace_second();
+            }
+            self.next_warning_at_us.resize(upstream_count, 0);
+            self.statistics.failure_counts.resize(upstream_count, 0);
+            self.statistics.invalid_counts.resize(upstream_count, 0);
+        }
+    }
+
     /// Takes the readiness of this process's validator, so that clients see no gap.
     pub fn inherit_readiness(&mut self, readiness: ReadinessBound) {
         self.inherited_readiness = readiness;

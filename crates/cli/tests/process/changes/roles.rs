@@ -1,11 +1,11 @@
-//! What a process takes along when it changes its role.
+//! Joiners and leavers, and what a process takes along when it changes its role.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
 use tiercert_types::{DrainState, Role};
 
-use super::chain::Chain;
+use super::{chain::Chain, list_files};
 use crate::{
     forwarding::{assert_final_order, submit_until_accepted},
     support::{fetch_json, wait_for, wait_for_status},
@@ -96,4 +96,57 @@ fn drained_validator_that_learns_of_a_handover_from_an_upstream_stays_drained() 
     chain.kill_nodes(&[0, 1, 2]);
     chain.send_signal(3, Signal::CONT);
     assert_drained_validator(&chain, 3);
+}
+
+#[test]
+fn leaver_fails_over_to_a_validator_that_has_joined_since() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4, 5]);
+    chain.change_members(&[1, 2, 3, 4], "");
+    chain.wait_until_ready(0, Role::Follower);
+    // The joiner is the last of the leaver's five peers.
+    chain.change_members(&[1, 2, 3, 4, 5], "");
+    let height = chain.wait_until_ready(0, Role::Follower).full_height;
+    chain.send_signal(0, Signal::STOP);
+    let height = wait_for_status(&chain.get_url(5), |status| status.full_height > height + 20).full_height;
+    chain.kill_nodes(&[1, 2, 3, 4]);
+    chain.send_signal(0, Signal::CONT);
+    wait_for_status(&chain.get_url(0), |status| status.full_height >= height);
+}
+
+#[test]
+fn restarted_validators_admit_a_leaver_of_17_epochs_ago() {
+    let (mut chain, members) = (Chain::new(), [1, 2, 3, 4]);
+    chain.create_genesis("--block-interval-ms 100");
+    (0..4).for_each(|node| chain.initialize_node(node, &format!("--share shares/share-{node}.key")));
+    chain.spawn_nodes(&[0, 1, 2, 3]);
+    chain.start_joiners(&[4]);
+    chain.wait_for_members();
+    (0..18)
+        .for_each(|number| chain.change_members(&members, &format!("--set max_delay_ms={}", 151 + number)));
+    chain.kill_nodes(&[0, 1, 2, 3, 4]);
+    chain.spawn_nodes(&[0, 1, 2, 3, 4]);
+    chain.wait_until_ready(0, Role::Follower);
+}
+
+#[test]
+fn running_validator_takes_a_share_that_is_stored_late_and_ends_the_halt() {
+    let mut chain = Chain::start();
+    chain.change_members(&[0, 1, 2, 3], "--refresh-shares");
+    chain.kill_nodes(&[3]);
+    // A directory in its place keeps the share from being read, and from being stored again.
+    let [path] = &list_files(&chain, 3, "share")[..] else { panic!("expected one share file") };
+    let backup_path = chain.workspace.get_path("backup.share");
+    fs::rename(path, &backup_path).unwrap();
+    fs::create_dir(path).unwrap();
+    chain.spawn_nodes(&[3]);
+    chain.wait_until_ready(3, Role::Validator);
+    assert!(chain.read_log(3).contains("has no threshold share"));
+    chain.kill_nodes(&[0]);
+    wait_for_status(&chain.get_url(1), |status| status.preliminary_height > status.full_height + 3);
+
+    fs::remove_dir(path).unwrap();
+    fs::rename(&backup_path, path).unwrap();
+    let height = wait_for_status(&chain.get_url(1), |_| true).preliminary_height;
+    wait_for_status(&chain.get_url(1), |status| status.saved_height > height);
 }
