@@ -28,7 +28,7 @@ const MAX_LISTED_COUNT: usize = 20;
 pub struct DkgArguments {
     /// The validator's directory, with the keys from `keygen`. It receives config.toml, genesis.json and share.key.
     #[arg(long, default_value = ".")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     #[command(flatten)]
     chain: ChainArguments,
     /// The operators that must take part. Each other one counts among the f faults until a change gives it a share

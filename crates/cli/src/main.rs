@@ -20,7 +20,7 @@ mod stdio;
 mod sync_state;
 mod vote_log;
 
-use std::process::ExitCode;
+use std::{path::Path, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
@@ -73,7 +73,34 @@ enum Command {
 fn main() -> ExitCode {
     let arguments = Arguments::try_parse().unwrap_or_else(|error| exit::report_usage(error));
     output::initialize_logging(arguments.log_level);
-    exit::report_result(match arguments.command {
+    exit::report_result(run_command(arguments.command))
+}
+
+impl Command {
+    /// Returns the directory with the keys and the configuration of the node whose files the command writes.
+    fn find_node_directory(&self) -> Option<&Path> {
+        match self {
+            Self::Keygen(setup::KeygenArguments { dir, .. })
+            | Self::Dkg(dkg::DkgArguments { dir, .. })
+            | Self::Init(setup::InitArguments { dir, .. }) => Some(dir),
+            Self::Node(node::NodeArguments { config })
+            | Self::SetAddress(setup::SetAddressArguments { config, .. })
+            | Self::SyncState(sync_state::SyncStateArguments { config, .. })
+            | Self::MarkRestored(vote_log::MarkRestoredArguments { config })
+            | Self::MarkCurrent(vote_log::MarkCurrentArguments { config, .. }) => config.parent(),
+            Self::Devnet(_)
+            | Self::Drain(_)
+            | Self::Genesis(_)
+            | Self::Calibrate(_)
+            | Self::Bench(_)
+            | Self::Client(_) => None,
+        }
+    }
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    command.find_node_directory().map_or(Ok(()), tiercert_config::switch_to_directory_owner)?;
+    match command {
         Command::Devnet(arguments) => devnet::run_devnet(arguments),
         Command::Node(arguments) => node::run_node(arguments),
         Command::Drain(arguments) => drain::run_drain(arguments),
@@ -88,5 +115,5 @@ fn main() -> ExitCode {
         Command::Bench(command) => bench::run_bench(command),
         Command::Calibrate(arguments) => calibrate::run_calibrate(arguments),
         Command::Client(command) => client::run_command(command),
-    })
+    }
 }

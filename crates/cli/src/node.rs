@@ -10,7 +10,7 @@ use signal_hook::consts::SIGHUP;
 pub struct NodeArguments {
     /// The config.toml that `init` or `devnet` wrote.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {

@@ -22,7 +22,7 @@ use crate::output::{print_json, print_line};
 pub struct KeygenArguments {
     /// The validator's directory. It receives vote.key, transport.key and the public roster-entry.toml.
     #[arg(long, default_value = ".")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// The name shared by validators that are close to each other.
     #[arg(long)]
     region: String,
@@ -101,7 +101,7 @@ pub struct GenesisArguments {
 pub struct InitArguments {
     /// The node's directory, with any keys from `keygen`. It receives config.toml, genesis.json and any share.key.
     #[arg(long, default_value = ".")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// The dealer's genesis.json.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
@@ -169,7 +169,7 @@ impl ApplicationArguments {
 pub struct SetAddressArguments {
     /// This validator's config.toml.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// The validator whose address changes.
     #[arg(long)]
     index: u32,

@@ -16,7 +16,7 @@ use crate::{
 pub struct SyncStateArguments {
     /// The config.toml of the stopped node.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// The API URLs to read from, before the configuration's upstreams and archives. None of them is trusted.
     #[arg(long = "endpoint", num_args = 1.., value_name = "URL")]
     endpoints: Vec<String>,

@@ -10,14 +10,14 @@ use crate::output::print_line;
 pub struct MarkRestoredArguments {
     /// The config.toml of the stopped validator.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 #[derive(Args)]
 pub struct MarkCurrentArguments {
     /// The config.toml of the stopped validator.
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// Accept a log without a vote, because this validator has never run on any other data directory.
     #[arg(long)]
     never_started: bool,

@@ -15,7 +15,7 @@ use toml::Spanned;
 use crate::{
     NodeConfig, NodeKeys,
     error::{Error, Result},
-    file::{PUBLIC_MODE, read_json, read_toml_text, replace_file, replace_json},
+    file::{PUBLIC_MODE, parse_toml, read_json, read_toml_text, replace_file, replace_json},
     genesis::check_genesis,
     node::read_config_and_genesis,
     spelling::{check_address_spellings, check_new_address},
@@ -167,7 +167,7 @@ fn replace_listen_address(config_path: &Path, listen_address: SocketAddr) -> Res
         listen_address: Spanned<String>,
     }
     let mut text = read_toml_text(config_path)?;
-    let listener: Listener = toml::from_str(&text).map_err(|error| Error::reject_file(config_path, error))?;
+    let listener: Listener = parse_toml(config_path, &text)?;
     text.replace_range(listener.listen_address.span(), &format!("\"{listen_address}\""));
     replace_file(config_path, &text, PUBLIC_MODE)
 }

@@ -1,14 +1,14 @@
 //! An archive has two marks: in its data directory, which outlasts a slip in the configuration, and in its
 //! configuration, which outlasts the loss of that directory.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use tiercert_storage::{Owner, Reader};
 use tiercert_types::Height;
 
 use crate::{
     Error, NodeConfig, NodeKeys, Result,
-    file::{SECRET_MODE, replace_file},
+    file::{SECRET_MODE, parse_toml, read_toml_text, replace_file},
     read_genesis,
 };
 
@@ -22,8 +22,9 @@ pub fn mark_archive(config_path: &Path) -> Result<()> {
     if config.archive {
         return Ok(());
     }
-    let text =
-        fs::read_to_string(config_path).map_err(|cause| Error::Read { path: config_path.into(), cause })?;
+    let text = read_toml_text(config_path)?;
+    // The owner of the directory may have replaced the file with a link to one that only root can read.
+    parse_toml::<NodeConfig>(config_path, &text)?;
     let text = format!("# Other nodes rely on this one to keep every block.\narchive = true\n\n{text}");
     replace_file(config_path, &text, SECRET_MODE)
 }

@@ -1,12 +1,21 @@
 //! Bounded reads of text files, and durable atomic writes.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    },
     path::{Path, PathBuf},
 };
 
+use rustix::{
+    fs::{Mode, OFlags},
+    io::Errno,
+    process::geteuid,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
@@ -16,6 +25,10 @@ const MAX_JSON_BYTES: u64 = 64 << 20;
 const TOML_LIMITS: TomlLimits = TomlLimits { max_bytes: 4 << 20, max_token_count: 250_000 };
 /// The largest share has about 20 KB.
 pub(crate) const MAX_SECRET_BYTES: u64 = 256 << 10;
+/// Of the file from which an atomic write renames.
+pub(crate) const TEMPORARY_PREFIX: &str = ".tmp";
+/// The limit of Linux.
+const MAX_LINK_COUNT: usize = 40;
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const SECRET_MODE: u32 = 0o600;
 
@@ -74,8 +87,37 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 pub(crate) fn read_toml_within<T: DeserializeOwned>(path: &Path, limits: TomlLimits) -> Result<T> {
-    let text = read_toml_text_within(path, limits)?;
-    toml::from_str(&text).map_err(|error| Error::reject_file(path, error.to_string().trim_end()))
+    parse_toml(path, &read_toml_text_within(path, limits)?)
+}
+
+/// Parses `text`, the content of `path`. An error quotes no line and no URL, which may hold a password.
+pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    let describe_error = |key: String, error: &toml::de::Error| {
+        let preceding = &text[..text.floor_char_boundary(error.span().map_or(0, |span| span.start))];
+        let line = preceding.matches('\n').count() + 1;
+        let column = preceding.chars().rev().take_while(|&character| character != '\n').count() + 1;
+        let key = if key == "." || may_hold_url(&key) { String::new() } else { format!("{key}: ") };
+        Error::reject_file(
+            path,
+            format!("line {line}, column {column}: {key}{}", redact_value(error.message())),
+        )
+    };
+    let deserializer = toml::Deserializer::parse(text).map_err(|error| describe_error(".".into(), &error))?;
+    serde_path_to_error::deserialize(deserializer)
+        .map_err(|error| describe_error(error.path().to_string(), error.inner()))
+}
+
+fn may_hold_url(text: &str) -> bool {
+    text.contains(['/', '@', '?'])
+}
+
+/// serde quotes an unexpected value or key, and then names the expected ones.
+fn redact_value(message: &str) -> String {
+    let end = message.rfind(", expected ").unwrap_or(message.len());
+    match message[..end].find(['"', '`']).filter(|&start| may_hold_url(&message[start..end])) {
+        Some(start) => format!("{}\"***\"{}", &message[..start], &message[end..]),
+        None => message.to_owned(),
+    }
 }
 
 /// Reads a JSON file. An error names the line and the key. `T` must not hold a `serde_json::Value`, which can
@@ -110,15 +152,33 @@ pub(crate) fn replace_file(path: &Path, content: &(impl AsRef<[u8]> + ?Sized), m
     write_file(path, content.as_ref(), mode, |file| file.persist(path))
 }
 
-/// A rename over a symbolic link would replace the link, and leave its target unchanged.
+/// A rename over a symbolic link would replace the link, and leave its target unchanged. The owner of a link chooses that
+/// target, so only the links of root and of this process's user are followed.
 fn resolve_link(path: &Path) -> io::Result<PathBuf> {
-    if !path.is_symlink() {
-        Ok(path.to_owned())
-    } else if path.is_file() {
-        path.canonicalize()
-    } else {
-        Err(io::Error::other("the target of the symbolic link is not an accessible regular file"))
+    if path.is_symlink() && !path.is_file() {
+        return Err(io::Error::other("the target of the symbolic link is not an accessible regular file"));
     }
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINK_COUNT {
+        // The descriptor makes the owner and the target those of one link.
+        let entry =
+            match rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) {
+                Err(Errno::NOENT) => return Ok(path),
+                result => File::from(result?),
+            };
+        let metadata = entry.metadata()?;
+        if !metadata.is_symlink() {
+            return Ok(path);
+        }
+        let owner = metadata.uid();
+        if ![0, geteuid().as_raw()].contains(&owner) {
+            let cause =
+                format!("the symbolic link {} belongs to user {owner}: pass its target", path.display());
+            return Err(io::Error::other(cause));
+        }
+        path.set_file_name(OsStr::from_bytes(rustix::fs::readlinkat(entry, "", Vec::new())?.as_bytes()));
+    }
+    Err(Errno::LOOP.into())
 }
 
 /// Creates `path` and its directory. Fails if the file exists, even when another process races to create it.
@@ -156,6 +216,26 @@ pub(crate) fn check_absent(path: &Path) -> Result<()> {
     if path.symlink_metadata().is_ok() { Err(Error::Exists { path: path.to_owned() }) } else { Ok(()) }
 }
 
+/// Overwrites the content of `path`, also behind a symbolic link, and removes `path`. An absent file is no error.
+pub fn erase_file(path: &Path) -> Result<()> {
+    let overwrite_content = || {
+        let mut file = File::options().write(true).open(path)?;
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_data()
+    };
+    // An operator may have made the file read-only. Its removal then has to suffice.
+    let overwritten = overwrite_content().or_else(|cause| match cause.kind() {
+        io::ErrorKind::PermissionDenied if !path.is_symlink() => Ok(()),
+        _ => Err(cause),
+    });
+    match overwritten.and_then(|()| fs::remove_file(path)) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            Err(Error::Write { path: path.to_owned(), cause })
+        }
+        _ => Ok(()),
+    }
+}
+
 fn write_file(
     path: &Path,
     content: &[u8],
@@ -167,8 +247,10 @@ fn write_file(
     let directory = absolute_path.with_file_name("");
     tiercert_storage::create_directory(&directory)?;
     let write = || {
-        let mut file =
-            tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(&directory)?;
+        let mut file = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(&directory)?;
         if let Ok(replaced) = path.metadata() {
             // A file that root replaces must stay readable for the service. Only root may change an owner.
             let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));

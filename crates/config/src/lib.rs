@@ -16,7 +16,9 @@ mod follower;
 mod genesis;
 mod joiner;
 mod keys;
+mod leftovers;
 mod node;
+mod privileges;
 mod roster;
 mod secrets;
 mod setup;
@@ -31,15 +33,17 @@ pub use ceremony::{ChainSettings, create_genesis, write_dealing};
 pub use change::{ChangeRequest, create_change, read_change, write_change};
 pub use error::{Error, Result};
 pub use file::{
-    read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file, write_with_one_sync,
+    erase_file, read_json, read_text, read_toml, read_toml_text, replace_json, replace_public_file,
+    write_with_one_sync,
 };
 pub use follower::{FollowerOptions, initialize_follower, install_follower};
 pub use genesis::{GENESIS_FILE, read_client_genesis, read_genesis};
 pub use joiner::{install_joiner, install_keys, install_roster_entry};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
+pub use privileges::switch_to_directory_owner;
 pub use roster::{read_roster, write_roster};
-pub use secrets::{CeremonyKeys, NodeKeys, erase_file, erase_keys};
+pub use secrets::{CeremonyKeys, NodeKeys, erase_keys};
 pub use setup::{
     InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,
     load_node, load_validator,

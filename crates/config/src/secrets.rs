@@ -1,18 +1,18 @@
 //! The secrets of a running node, and their erasure once it has left the validator set.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read},
+    collections::BTreeSet,
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
-use tiercert_crypto::{ShareSecret, TransportSecret, VoteSecret};
+use tiercert_crypto::{ShareSecret, TransportSecret, VoteSecret, run_and_erase_stack};
 use tiercert_types::PublicKey;
 
 use crate::{
-    Error, NodeConfig, Result,
+    NodeConfig, Result, erase_file,
     keys::{ShareFile, read_transport_secret, read_vote_secret},
+    leftovers::{erase_leftovers, list_paths, try_all},
     read_json, replace_json,
 };
 
@@ -32,7 +32,7 @@ pub struct NodeKeys {
 }
 
 /// It precedes the erasure, so that a start can tell an erased key from a missing one.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct ErasureRecord {
     vote_key: PublicKey,
 }
@@ -44,6 +44,10 @@ fn get_record_path(vote_path: &Path) -> PathBuf {
 impl NodeKeys {
     /// Returns `None` for a follower without keys.
     pub fn read(config: &NodeConfig) -> Result<Option<Self>> {
+        run_and_erase_stack(|| Self::read_files(config))
+    }
+
+    fn read_files(config: &NodeConfig) -> Result<Option<Self>> {
         let Some((vote_path, transport_path)) = config.vote_key.as_ref().zip(config.transport_key.as_ref())
         else {
             return Ok(None);
@@ -62,31 +66,21 @@ impl NodeKeys {
     }
 }
 
-/// Erases the dealt share and then the vote key, so that a node which crashes in between repeats this.
+/// Erases every file with the vote key or a share, also if an earlier one fails. It can be repeated.
 ///
 /// The transport key stays: it signs nothing that a certificate needs, and the node still serves its peers with it.
 pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey) -> Result<()> {
     let vote_path = config.vote_key.as_deref().expect("only a node with keys erases them");
-    replace_json(&get_record_path(vote_path), &ErasureRecord { vote_key })?;
-    config.share_key.as_deref().into_iter().chain([vote_path]).try_for_each(erase_file)
-}
-
-/// Overwrites the content of `path`, also behind a symbolic link, and removes `path`. An absent file is no error.
-pub fn erase_file(path: &Path) -> Result<()> {
-    let overwrite_content = || {
-        let mut file = File::options().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_data()
-    };
-    // An operator may have made the file read-only. Its removal then has to suffice.
-    let overwritten = overwrite_content().or_else(|cause| match cause.kind() {
-        io::ErrorKind::PermissionDenied if !path.is_symlink() => Ok(()),
-        _ => Err(cause),
-    });
-    match overwritten.and_then(|()| fs::remove_file(path)) {
-        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
-            Err(Error::Write { path: path.to_owned(), cause })
-        }
-        _ => Ok(()),
+    let record_path = get_record_path(vote_path);
+    if read_json(&record_path).ok() != Some(ErasureRecord { vote_key }) {
+        replace_json(&record_path, &ErasureRecord { vote_key })?;
     }
+    let key_paths = config.share_key.as_deref().into_iter().chain([vote_path]);
+    // A command writes its temporary file beside the target of a link.
+    let targets = Vec::from_iter(key_paths.clone().filter_map(|path| path.canonicalize().ok()));
+    let directories = key_paths.clone().chain(targets.iter().map(PathBuf::as_path)).filter_map(Path::parent);
+    let sealed_paths = list_paths(&config.data_dir, |name| name.ends_with(".share"));
+    try_all(BTreeSet::from_iter(directories), erase_leftovers)
+        .and(sealed_paths.and_then(|paths| try_all(paths, |path| erase_file(&path))))
+        .and(try_all(key_paths, erase_file))
 }

@@ -10,13 +10,13 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_crypto::{BlsScheme, ShareSecret};
+use tiercert_crypto::{BlsScheme, ShareSecret, run_and_erase_stack};
 use tiercert_types::{Genesis, ValidatorIndex};
 
 use crate::{
     ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, NodeKeys, Result,
     address::derive_listen_address,
-    file::{PUBLIC_MODE, create_file, create_unsynced_files, encode_json},
+    file::{PUBLIC_MODE, SECRET_MODE, create_file, create_unsynced_files, encode_json},
     genesis::{check_chain_id, check_possession, check_public_keys},
     keys::{SHARE_KEY_FILE, ShareFile, encode_secret},
     node::read_config_and_genesis,
@@ -74,7 +74,8 @@ pub fn load_node(config_path: &Path) -> Result<NodeSetup> {
     let keys = NodeKeys::read(&config)?;
     let mut genesis_key_error = None;
     if let Some((index, keys)) = config.index.zip(keys.as_ref().filter(|keys| keys.secrets.is_some())) {
-        genesis_key_error = read_share_and_load_secrets(config.clone(), genesis.clone()).err();
+        genesis_key_error =
+            run_and_erase_stack(|| read_share_and_load_secrets(config.clone(), genesis.clone()).err());
         if let Some(error) =
             genesis_key_error.take_if(|_| genesis.validators[index as usize].vote_key != keys.vote_key)
         {
@@ -136,7 +137,15 @@ pub(crate) fn install_genesis(path: &Path, genesis: &Genesis) -> Result<()> {
 /// Checks the genesis and the secrets, then writes the first vote log, the share, a copy of the genesis and the
 /// configuration.
 pub fn initialize_validator(options: &InitOptions) -> Result<Initialization> {
-    tiercert_crypto::run_and_erase_stack(|| check_and_install(options))
+    initialize_with_share(options, || ShareFile::read(&options.share))
+}
+
+/// As [`initialize_validator`], where `options.share` only names the result of `read_share` in errors.
+pub(crate) fn initialize_with_share(
+    options: &InitOptions,
+    read_share: impl FnOnce() -> Result<ShareFile> + Send,
+) -> Result<Initialization> {
+    run_and_erase_stack(|| check_and_install(options, read_share))
 }
 
 /// Returns the checked configuration of validator `index`.
@@ -152,7 +161,10 @@ pub(crate) fn prepare_config(options: &InitOptions, genesis: &Genesis, index: u3
     Ok(config)
 }
 
-fn check_and_install(options: &InitOptions) -> Result<Initialization> {
+fn check_and_install(
+    options: &InitOptions,
+    read_share: impl FnOnce() -> Result<ShareFile>,
+) -> Result<Initialization> {
     let directory = &options.directory;
     let config_path = directory.join(CONFIG_FILE);
     if config_path.exists() {
@@ -161,7 +173,7 @@ fn check_and_install(options: &InitOptions) -> Result<Initialization> {
         return Err(Error::reject_file(&config_path, cause));
     }
     let genesis = Arc::new(read_genesis(&options.genesis)?);
-    let share = ShareFile::read(&options.share)?;
+    let share = read_share()?;
     let entry = genesis.validators.get(share.index as usize).filter(|_| share.chain_id == genesis.chain_id);
     let Some(entry) = entry else {
         let cause = format!("the share is not of the chain of {}", options.genesis.display());
@@ -242,7 +254,8 @@ pub(crate) fn write_files(
     }
     share.is_initialized = true;
     share.write(&directory.join(SHARE_KEY_FILE))?;
-    create_file(&directory.join(CONFIG_FILE), &config_text, PUBLIC_MODE)
+    // The operator may add `upstreams` or `archives` with passwords.
+    create_file(&directory.join(CONFIG_FILE), &config_text, SECRET_MODE)
 }
 
 fn load_secrets(

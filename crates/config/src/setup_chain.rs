@@ -4,7 +4,6 @@
 //! creates a new group key. The t vote signatures on its last block therefore also fix the resulting genesis.
 
 use std::{
-    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -19,19 +18,17 @@ use crate::{
     RosterEntry,
     address::derive_listen_address,
     ceremony::{draft_genesis, set_threshold_keys},
-    erase_file,
     file::{check_absent, encode_json},
-    initialize_validator,
     keys::{SHARE_KEY_FILE, ShareFile, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
+    leftovers::{SETUP_ID_LENGTH, SETUP_PREFIX, erase_leftovers},
     replace_json,
-    setup::{install_genesis, prepare_config, write_files},
+    setup::{initialize_with_share, install_genesis, prepare_config, write_files},
 };
 
 /// A longer interval of the real chain would only prolong the ceremony.
 const MAX_BLOCK_INTERVAL_MS: u64 = 500;
 /// Exists once this directory's node has seen a recent block in which the change had not started.
 const FRESHNESS_FILE: &str = "fresh";
-const RESULT_SHARE_FILE: &str = "result.share";
 const RESULT_GENESIS_FILE: &str = "result.json";
 
 pub struct SetupChainOptions {
@@ -65,6 +62,10 @@ impl SetupChain {
     fn check_and_install(
         SetupChainOptions { roster, settings, min_attestations, attempt, init }: SetupChainOptions,
     ) -> Result<Self> {
+        if [CONFIG_FILE, SHARE_KEY_FILE].iter().all(|name| init.directory.join(name).exists()) {
+            // An earlier run may have been interrupted after it had installed its result.
+            erase_leftovers(&init.directory)?;
+        }
         check_absent(&init.directory.join(CONFIG_FILE))?;
         let vote_path = init.directory.join(VOTE_KEY_FILE);
         let keys = Keys::read(&vote_path, &init.directory.join(TRANSPORT_KEY_FILE))?;
@@ -104,7 +105,7 @@ impl SetupChain {
         let approved_change = ApprovedChange::sign(change, &genesis, &current, &keys.vote_secret)
             .map_err(|error| Error::Invalid(error.to_string()))?;
 
-        let directory = init.directory.join(format!("setup-{:.8}", genesis.chain_id));
+        let directory = init.directory.join(format!("{SETUP_PREFIX}{:.SETUP_ID_LENGTH$}", genesis.chain_id));
         let config_path = directory.join(CONFIG_FILE);
         let listen_address =
             init.listen_address.unwrap_or_else(|| derive_listen_address(&genesis.validators[index].address));
@@ -146,19 +147,13 @@ impl SetupChain {
         }
         let share_keys = result.info.members.iter().map(|member| member.share_keys.clone());
         set_threshold_keys(&mut genesis, result.info.group_key, share_keys.collect());
-        let (genesis_path, share_path) =
-            (directory.join(RESULT_GENESIS_FILE), directory.join(RESULT_SHARE_FILE));
+        let genesis_path = directory.join(RESULT_GENESIS_FILE);
         replace_json(&genesis_path, &genesis)?;
         let index = self.config.index.expect("the setup chain lists this operator");
         let share = ShareFile { chain_id: genesis.chain_id, index, is_initialized: false, share_secret };
-        run_and_erase_stack(|| share.write(&share_path))?;
-        let initialization = initialize_validator(&InitOptions {
-            genesis: genesis_path,
-            share: share_path.clone(),
-            ..self.init
-        })?;
-        erase_file(&share_path)?;
-        fs::remove_dir_all(directory).map_err(|cause| Error::Write { path: directory.to_owned(), cause })?;
+        let options = InitOptions { genesis: genesis_path, share: directory.to_owned(), ..self.init };
+        let initialization = initialize_with_share(&options, || Ok(share))?;
+        erase_leftovers(&options.directory)?;
         Ok(initialization)
     }
 }

@@ -9,6 +9,8 @@ use std::{
 };
 
 const ERASED_BYTES: usize = 512 << 10;
+/// Several times the frames of `blst`, whose largest local is a table of 32 points.
+const MULTIPLICATION_BYTES: usize = 64 << 10;
 /// The rest is for thread-local storage and the frames above the operation.
 const STACK_BYTES: usize = 2 * ERASED_BYTES;
 
@@ -22,6 +24,13 @@ fn call_in_new_frame<T>(operation: impl FnOnce() -> T) -> T {
 pub(crate) fn call_and_erase<T>(operation: impl FnOnce() -> T) -> T {
     let result = call_in_new_frame(operation);
     zeroize::zeroize_stack::<ERASED_BYTES>();
+    result
+}
+
+/// As [`call_and_erase`] for one multiplication by a secret, which is on the path of every vote.
+pub(crate) fn multiply_and_erase<T>(multiply: impl FnOnce() -> T) -> T {
+    let result = call_in_new_frame(multiply);
+    zeroize::zeroize_stack::<MULTIPLICATION_BYTES>();
     result
 }
 

@@ -1,6 +1,7 @@
 //! Secret keys. They serialize as hex, are zeroized on drop, and never appear in `Debug` output.
 //!
 //! No scalar leaves this module, and every multiplication by one is the constant-time multiplication of `blst`.
+//! Each use erases the stack below it, so that dropping a key removes its last copy from a running process.
 
 pub mod ceremony;
 
@@ -18,6 +19,7 @@ use zeroize::Zeroize;
 use crate::{
     Error, Share,
     curve::{compute_public_key, encode_signature},
+    erasure::multiply_and_erase,
     message::{Domain, hash_message},
 };
 
@@ -87,11 +89,11 @@ impl SecretScalar {
     }
 
     pub(crate) fn get_public_key(&self) -> PublicKey {
-        compute_public_key(&self.to_scalar())
+        multiply_and_erase(|| compute_public_key(&self.to_scalar()))
     }
 
     pub(crate) fn sign_point(&self, message: &G1Affine) -> Signature {
-        encode_signature(message * self.to_scalar())
+        multiply_and_erase(|| encode_signature(message * self.to_scalar()))
     }
 }
 

@@ -5,13 +5,14 @@ use std::{
     fs::{self, File, TryLockError},
     io::ErrorKind,
     os::unix::fs::MetadataExt,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     str::FromStr,
 };
 
 use crate::{
     error::{Error, IoContext, Result},
-    file::{NamedFile, is_detached},
+    file::{NO_FOLLOW, NamedFile, is_detached},
 };
 
 /// The segment that receives appends. Its fixed name makes its absence detectable.
@@ -74,7 +75,11 @@ impl Directory {
         let handle = File::open(&path).add_context("open", &path)?;
         // The lock of the directory itself still holds after the lock file is deleted.
         lock_exclusively(&handle, &path)?;
-        let lock_file = NamedFile::open(path.join(LOCK_NAME), File::options().write(true).create(true))?.file;
+        let lock_file = NamedFile::open(
+            path.join(LOCK_NAME),
+            File::options().write(true).create(true).custom_flags(NO_FOLLOW),
+        )?
+        .file;
         lock_exclusively(&lock_file, &path)?;
         Ok(Self { path, handle, lock_file })
     }

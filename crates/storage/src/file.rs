@@ -5,7 +5,7 @@ use std::{
     io::ErrorKind,
     num::NonZeroU64,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -38,6 +38,8 @@ pub fn is_detached(file: &File, path: &Path) -> Result<bool> {
     Ok((opened.dev(), opened.ino()) != (named.dev(), named.ino()))
 }
 
+pub const NO_FOLLOW: i32 = rustix::fs::OFlags::NOFOLLOW.bits().cast_signed();
+
 pub struct NamedFile {
     pub file: File,
     pub path: PathBuf,
@@ -48,9 +50,13 @@ impl NamedFile {
         Ok(Self { file: options.open(&path).add_context("open", &path)?, path })
     }
 
-    /// Creates an empty file, replacing any content.
+    /// Creates an empty file, replacing any content. It refuses a symbolic link, because root may write to a directory of
+    /// the service's user.
     pub fn create(path: PathBuf) -> Result<Self> {
-        Self::open(path, File::options().read(true).write(true).create(true).truncate(true))
+        Self::open(
+            path,
+            File::options().read(true).write(true).create(true).truncate(true).custom_flags(NO_FOLLOW),
+        )
     }
 
     /// Opens `path` for reading, or returns `None` if it does not exist.

@@ -24,6 +24,7 @@ mod monitoring;
 mod operations;
 mod overload;
 mod peer_identity;
+mod privileges;
 mod probes;
 mod readiness;
 mod recovery;

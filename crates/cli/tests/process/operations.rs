@@ -233,6 +233,19 @@ fn the_unit_restarts_after_everything_but_status_2() {
 }
 
 #[test]
+fn the_unit_lets_a_leaver_erase_its_keys() {
+    let unit = read_repository_file("deploy/tiercert.service");
+    let list_paths = |key: &str| {
+        let values = unit.lines().filter_map(|line| line.strip_prefix(key));
+        Vec::from_iter(values.flat_map(str::split_whitespace).map(|path| path.trim_start_matches('-')))
+    };
+    assert!(list_paths("ReadWritePaths=").contains(&"/etc/tiercert"));
+    for path in ["/etc/tiercert/vote.key", "/etc/tiercert/share.key"] {
+        assert!(!list_paths("ReadOnlyPaths=").iter().any(|mount| path.starts_with(mount)), "{path}");
+    }
+}
+
+#[test]
 fn genesis_names_the_roster_file_of_each_share_in_json() {
     let workspace = Workspace::new();
     let entries = [0, 1, 2, 3].map(|index| {

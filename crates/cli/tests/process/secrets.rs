@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io::{Read, Write},
     os::unix::{fs::FileExt, io::OwnedFd, net::UnixStream, process::ExitStatusExt},
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
 };
 
 use blstrs::{G2Projective, Scalar};
@@ -14,7 +14,7 @@ use group::Group;
 use nix::{
     sys::{
         ptrace::{self, Event, Options},
-        wait::{WaitStatus, waitpid},
+        wait::{WaitPidFlag, WaitStatus, waitpid},
     },
     unistd::Pid,
 };
@@ -23,35 +23,44 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tiercert_config::{EntryLabels, generate_keys, read_genesis, read_json};
 use tiercert_devnet::PortRange;
-use tiercert_types::Hash;
+use tiercert_types::{Hash, Role};
 
-use crate::support::{EXECUTABLE, Workspace, send_signal, wait_for, wait_for_status};
+use crate::{
+    changes::chain::Chain,
+    support::{EXECUTABLE, Workspace, send_signal, wait_for, wait_for_status},
+};
 
 const INIT_ARGUMENTS: &str = "init --dir 0 --genesis dealer/genesis.json --share dealer/shares/share-0.key";
 
-/// Runs `tiercert` under a tracer, and returns the content of its writable mappings when it has called `exit`.
-fn capture_memory_at_exit(workspace: &Workspace, arguments: &str) -> Vec<Vec<u8>> {
+#[track_caller]
+fn wait_for_event(pid: Pid, expected: Event) {
+    match waitpid(pid, None).unwrap() {
+        WaitStatus::PtraceEvent(_, _, event) if event == expected as i32 => {}
+        status => panic!("expected {expected:?}, found {status:?}"),
+    }
+}
+
+/// Starts `tiercert` under a tracer, and returns it stopped at its `exec`, with its files `maps` and `mem`.
+fn spawn_traced(workspace: &Workspace, arguments: &str) -> (Child, Pid, [File; 2]) {
     let mut command = Command::new("sh");
     command
         .args(["-c", "echo; read line; exec \"$0\" \"$@\"", EXECUTABLE])
         .args(arguments.split_whitespace());
     command.current_dir(workspace.get_path("")).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = command.spawn().unwrap();
+    let mut child = tiercert_devnet::spawn_child(command).unwrap();
     // The first line shows that the shell has started, so the next `exec` is that of `tiercert`.
     child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let pid = Pid::from_raw(child.id() as i32);
     let options = Options::PTRACE_O_TRACEEXEC | Options::PTRACE_O_TRACEEXIT | Options::PTRACE_O_EXITKILL;
     ptrace::seize(pid, options).unwrap();
-    let wait_for_event = |expected: Event| match waitpid(pid, None).unwrap() {
-        WaitStatus::PtraceEvent(_, _, event) if event == expected as i32 => {}
-        status => panic!("expected {expected:?}, found {status:?}"),
-    };
     drop(child.stdin.take());
-    wait_for_event(Event::PTRACE_EVENT_EXEC);
+    wait_for_event(pid, Event::PTRACE_EVENT_EXEC);
     // Once the command has disabled core dumps, only root can open these files.
-    let [mut maps, memory] = ["maps", "mem"].map(|name| File::open(format!("/proc/{pid}/{name}")).unwrap());
-    ptrace::cont(pid, None).unwrap();
-    wait_for_event(Event::PTRACE_EVENT_EXIT);
+    (child, pid, ["maps", "mem"].map(|name| File::open(format!("/proc/{pid}/{name}")).unwrap()))
+}
+
+/// Returns the content of the writable mappings of a stopped process.
+fn read_mappings([mut maps, memory]: [File; 2]) -> Vec<Vec<u8>> {
     let read_mapping = |line: &str| {
         let mut bounds = line.split(['-', ' ']).map(|bound| u64::from_str_radix(bound, 16).unwrap());
         let (start, end) = (bounds.next().unwrap(), bounds.next().unwrap());
@@ -60,7 +69,15 @@ fn capture_memory_at_exit(workspace: &Workspace, arguments: &str) -> Vec<Vec<u8>
         bytes
     };
     let text = std::io::read_to_string(&mut maps).unwrap();
-    let mappings = text.lines().filter(|line| line.contains(" rw")).map(read_mapping).collect();
+    text.lines().filter(|line| line.contains(" rw")).map(read_mapping).collect()
+}
+
+/// Runs `tiercert` under a tracer, and returns the content of its writable mappings when it has called `exit`.
+fn capture_memory_at_exit(workspace: &Workspace, arguments: &str) -> Vec<Vec<u8>> {
+    let (mut child, pid, files) = spawn_traced(workspace, arguments);
+    ptrace::cont(pid, None).unwrap();
+    wait_for_event(pid, Event::PTRACE_EVENT_EXIT);
+    let mappings = read_mappings(files);
     ptrace::detach(pid, None).unwrap();
     assert!(child.wait().unwrap().success());
     mappings
@@ -217,6 +234,29 @@ fn init_erases_the_keys_and_the_share() {
     read_share(&workspace, 0).into_iter().for_each(|value| fragments.add_scalar("the share", value));
     fragments
         .assert_absent(&mappings, read_genesis(&workspace.get_path("0/genesis.json")).unwrap().chain_id.0);
+}
+
+#[test]
+fn leaver_erases_its_vote_key_and_its_share_in_memory() {
+    let mut chain = Chain::start();
+    let read_value = |name: &str| read_json::<Value>(&chain.get_path(3, name)).unwrap();
+    let mut fragments = Fragments::default();
+    fragments.add_scalar("the vote key", parse_scalar(&read_value("vote.key")["vote_secret"]));
+    fragments.add_scalar("the share", parse_scalar(&read_value("share.key")["share_secret"][0]));
+    chain.kill_nodes(&[3]);
+    let (mut child, pid, files) =
+        spawn_traced(&chain.workspace, "node --log-level off --config node-3/config.toml");
+    ptrace::detach(pid, None).unwrap();
+    chain.wait_until_ready(3, Role::Validator);
+    chain.start_joiners(&[4]);
+    chain.change_members(&[0, 1, 2, 4], "");
+    wait_for("the erasure", || (!chain.get_path(3, "vote.key").exists()).then_some(()));
+    send_signal(child.id(), Signal::STOP);
+    waitpid(pid, Some(WaitPidFlag::WUNTRACED)).unwrap();
+    let mappings = read_mappings(files);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    fragments.assert_absent(&mappings, read_genesis(&chain.get_path(3, "genesis.json")).unwrap().chain_id.0);
 }
 
 /// Runs `tiercert` with the highest core size limit, and aborts it once `wait_until_keys_are_used` returns.

@@ -5,6 +5,7 @@ mod change;
 mod genesis;
 mod limits;
 mod links;
+mod secrets;
 mod setup;
 mod spelling;
 

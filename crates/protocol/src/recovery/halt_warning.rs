@@ -1,30 +1,62 @@
 //! Tells the operator why a validator does not help to end a halt, and what does.
 
 use tiercert_consensus::Recovery;
+use tiercert_types::Height;
 
-use crate::{overlay::context::Context, time::Timers};
+use crate::{chain::Chain, overlay::context::Context, time::Timers};
 
 const REPEAT_INTERVAL_US: u64 = 30_000_000;
 /// In quorum timeouts without a new view.
 const FIRST_DELAY_COUNT: u64 = 2;
+/// While a certificate shows further blocks. One of them can take this long on a slow link, or be lost on all validators.
+const CATCH_UP_DELAY_US: u64 = 60_000_000;
+
+/// A past epoch has no new views, so there only the final height shows progress.
+#[derive(Clone, Copy)]
+struct Heights {
+    stored: Height,
+    /// The highest that is known to have a full certificate.
+    certified: Height,
+}
 
 #[derive(Default)]
 pub struct HaltWarning {
-    /// `None` while no warning is due.
-    due_at_us: Option<u64>,
+    /// The final height, and the monotonic time since which it has stayed. `None` while no warning is needed.
+    stall: Option<(Height, u64)>,
+    repeat_at_us: u64,
 }
 
 impl HaltWarning {
-    pub fn poll(&mut self, recovery: &Recovery, has_progress: bool, context: &Context, timers: &mut Timers) {
-        if recovery.get_report().is_none() && (has_progress || recovery.can_resume()) {
-            self.due_at_us = None;
+    /// Returns whether a warning is due now. `delay_us` is the least duration of a halt.
+    fn poll_stall(&mut self, heights: Heights, delay_us: u64, timers: &mut Timers) -> bool {
+        self.stall.take_if(|(height, _)| *height < heights.stored);
+        let (_, since_us) = *self.stall.get_or_insert((heights.stored, timers.now.monotonic_us));
+        let delay_us =
+            if heights.certified > heights.stored { delay_us.max(CATCH_UP_DELAY_US) } else { delay_us };
+        let is_due = timers.poll(self.repeat_at_us.max(since_us + delay_us));
+        if is_due {
+            self.repeat_at_us = timers.start(REPEAT_INTERVAL_US);
+        }
+        is_due
+    }
+
+    pub fn poll(
+        &mut self,
+        recovery: &Recovery,
+        has_progress: bool,
+        chain: &Chain,
+        context: &Context,
+        timers: &mut Timers,
+    ) {
+        let heights = match recovery.get_report() {
+            // A validator that has reported casts no vote, whatever the others finalize.
+            Some(_) => Heights { stored: Height::ZERO, certified: Height::ZERO },
+            None if has_progress || recovery.can_resume() => return *self = Self::default(),
+            None => Heights { stored: chain.get_preliminary_height(), certified: chain.get_highest_full() },
+        };
+        if !self.poll_stall(heights, FIRST_DELAY_COUNT * context.timeouts.quorum_us, timers) {
             return;
         }
-        let first_at_us = context.get_deadline_us(FIRST_DELAY_COUNT * context.timeouts.quorum_us);
-        if !timers.poll(*self.due_at_us.get_or_insert(first_at_us)) {
-            return;
-        }
-        self.due_at_us = Some(context.get_deadline_us(REPEAT_INTERVAL_US));
         let (threshold, fault_bound) = (context.config.threshold, context.config.get_fault_bound());
         if let Some(report) = recovery.get_report() {
             tracing::warn!(
@@ -47,5 +79,29 @@ impl HaltWarning {
                  of this validator, stop it and run `tiercert mark-current`. On a backup, that can fork the chain"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Time;
+
+    /// `get_heights` returns the stored and the certified height in each of 100 seconds.
+    fn list_warning_seconds(get_heights: impl Fn(u64) -> [u64; 2]) -> Vec<u64> {
+        let mut warning = HaltWarning::default();
+        Vec::from_iter((0..100).filter(|&second| {
+            let [stored, certified] = get_heights(second).map(Height);
+            let mut timers = Timers::new(Time { monotonic_us: second * 1_000_000, wall_us: 0 });
+            warning.poll_stall(Heights { stored, certified }, 4_000_000, &mut timers)
+        }))
+    }
+
+    #[test]
+    fn catch_up_in_a_past_epoch_is_no_halt() {
+        assert_eq!(list_warning_seconds(|_| [5, 5]), [4, 34, 64, 94]);
+        assert_eq!(list_warning_seconds(|second| [second / 20, 1000]), [0; 0]);
+        assert_eq!(list_warning_seconds(|second| [second.min(70), 70]), [74]);
+        assert_eq!(list_warning_seconds(|_| [5, 6]), [60, 90]);
     }
 }

@@ -327,7 +327,7 @@ impl Surveys {
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<RecoveryEvent> {
-        self.halt_warning.poll(recovery, cluster.has_recent_progress, context, &mut outbox.timers);
+        self.halt_warning.poll(recovery, cluster.has_recent_progress, chain, context, &mut outbox.timers);
         let Self { verifier, gatherer, requester, pings, .. } = self;
         let root = &chain.get_tree().get_root().header;
         if root.height > 0 {

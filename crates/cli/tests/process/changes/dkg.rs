@@ -48,7 +48,11 @@ fn operators_get_one_genesis_although_one_first_has_other_options_and_one_crashe
     assert_eq!((&genesis["chain_id"], &genesis["share_width"]), (&result["chain_id"], &2.into()));
     let mut names = fs::read_dir(chain.get_path(0, "")).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(!names.any(|name| name.to_string_lossy().starts_with("setup-")));
+    // A run that is killed after it has written config.toml leaves these.
+    chain.run_program("mkdir node-0/setup-0123abcd");
+    chain.run_program("cp node-0/share.key node-0/.tmpShare1");
     spawn_dkg(&chain, 0, "--share-width 2").assert_exit(2, "config.toml already exists");
+    assert!(["setup-0123abcd", ".tmpShare1"].iter().all(|name| !chain.get_path(0, name).exists()));
 
     chain.run_program("cp node-0/genesis.json genesis.json");
     chain.spawn_nodes(&[0, 1, 2, 3]);

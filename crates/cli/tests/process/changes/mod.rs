@@ -1,6 +1,7 @@
 //! Changes of the validator set on real processes, with crashes, absent validators and lost disks.
 
-mod chain;
+mod approvals;
+pub mod chain;
 mod dkg;
 mod pruning;
 mod roles;

@@ -1,0 +1,67 @@
+//! What the exit status of `epoch approve` and `drain` promises around a change.
+
+use tiercert_types::{Role, ValidatorIndex};
+
+use super::chain::Chain;
+
+#[test]
+fn replacing_approval_succeeds_only_once_it_is_final() {
+    let mut chain = Chain::start();
+    chain.kill_nodes(&[2, 3]);
+    let propose_change = |chain: &Chain, node: usize, delay_ms: u64| {
+        let connection = chain.format_connection(node);
+        chain
+            .workspace
+            .run(&format!("epoch propose --out {delay_ms}.json --set max_delay_ms={delay_ms} {connection}"));
+    };
+    let format_approval =
+        |delay_ms: u64| format!("epoch approve {delay_ms}.json --config node-0/config.toml");
+    propose_change(&chain, 0, 160);
+    chain.workspace.run(&format_approval(160));
+    // No block has the first approval, so another node proposes its sequence number again.
+    propose_change(&chain, 1, 170);
+    chain.workspace.spawn(&format_approval(170)).assert_exit(1, "which may still count");
+    chain.wait_for_change(0, |status| status.next_sequence == 2);
+    propose_change(&chain, 0, 180);
+    chain.workspace.spawn(&format_approval(180)).assert_exit(1, "earlier approval may still count");
+
+    chain.kill_nodes(&[0]);
+    chain.spawn_nodes(&[0, 2, 3]);
+    chain.wait_for_members();
+    chain.workspace.run_until_success(&format_approval(180));
+    let proposals = chain.wait_for_change(0, |status| !status.proposals.is_empty()).proposals;
+    let proposals =
+        Vec::from_iter(proposals.into_iter().map(|proposal| (proposal.sequence, proposal.approvers)));
+    assert_eq!(proposals, [(2, vec![ValidatorIndex(0)])]);
+}
+
+#[test]
+fn joiner_drains_only_before_its_attestation_and_then_does_not_attest() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4, 5]);
+    chain.wait_until_ready(5, Role::Follower);
+    chain.workspace.run_until_success("drain --config node-5/config.toml");
+    chain.approve_change(&[0, 1, 2, 3, 4, 5], "");
+    let status = chain.wait_for_missing_attestations(1);
+    chain.wait_for_change(5, |later| later.height > status.height + 15);
+    chain.wait_for_missing_attestations(1);
+    chain.workspace.spawn("drain --config node-4/config.toml").assert_exit(1, "this follower's attestation");
+    chain.workspace.run("drain --config node-5/config.toml --undo");
+    chain.wait_for_next_epoch(&[0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn validator_with_an_empty_disk_attests_for_its_new_transport_key() {
+    let mut chain = Chain::start();
+    chain.kill_nodes(&[3]);
+    chain.generate_keys(4, "");
+    chain.run_program("mv node-4/transport.key node-3/transport.key");
+    chain.run_program("rm -r node-3/data");
+    chain.generate_keys(3, "--keep-keys");
+    chain.edit_file(3, "config.toml", |text| format!("upstreams = ['{}']\n{text}", chain.get_url(1)));
+    chain.spawn_nodes(&[3]);
+    chain.wait_until_ready(3, Role::Follower);
+    chain.members.pop();
+    chain.change_members(&[0, 1, 2, 3], "");
+    chain.assert_share_is_used(3);
+}
