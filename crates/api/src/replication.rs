@@ -9,7 +9,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::future::select_all;
 use tiercert_types::{
-    Epoch, Height, Level, SavedCertificate,
+    ClientId, Epoch, Height, Level, SavedCertificate,
     replication::{Frame, StreamRequest},
 };
 use tokio::{
@@ -20,16 +20,15 @@ use tokio::{
 use crate::{
     budget::Reservation,
     error::{ApiError, ErrorCode, Result},
-    http2::BUFFER_BYTES,
-    jobs::MAX_READ_DELAY,
     ledger::ListenerGuard,
-    replication_frames::read_frames,
+    replication_frames::{Content, FrameCursor},
     state::ApiState,
     stream::HEARTBEAT_INTERVAL,
 };
 
 pub(crate) struct ReplicationStream {
     api: Arc<ApiState>,
+    client: ClientId,
     /// The last block and the last full certificate that the follower has been sent.
     block_height: Height,
     full_height: Height,
@@ -40,14 +39,14 @@ pub(crate) struct ReplicationStream {
     sent_saved: (Epoch, Height),
     /// It waits for its block, so that a follower which lags constantly still gets certificates.
     next_saved: Option<SavedCertificate>,
-    unsent_bytes: Bytes,
-    has_ended: bool,
+    /// The frames with blocks or an epoch that are partly sent.
+    cursor: Option<FrameCursor>,
     changes: [watch::Receiver<()>; 3],
     _guards: (Reservation, [ListenerGuard; 3]),
 }
 
 impl ReplicationStream {
-    pub fn new(api: Arc<ApiState>, request: StreamRequest) -> Result<Self> {
+    pub fn new(api: Arc<ApiState>, client: ClientId, request: StreamRequest) -> Result<Self> {
         if request.from_height == Height::ZERO {
             return Err(ErrorCode::InvalidRequest.with_message("from_height must be at least 1"));
         }
@@ -61,34 +60,38 @@ impl ReplicationStream {
             epoch_end: None,
             sent_saved: Default::default(),
             next_saved: None,
-            unsent_bytes: Bytes::new(),
-            has_ended: false,
+            cursor: None,
+            client,
             api,
         })
     }
 
-    /// The chunks are small, because `io_timeout_ms` applies to each.
     pub fn into_body(self) -> Body {
-        Body::from_stream(futures::stream::unfold(self, |mut stream| async move {
-            if stream.unsent_bytes.is_empty() && !stream.has_ended {
-                // An empty slice would keep its frame's reservation.
-                stream.unsent_bytes = Bytes::new();
-                let frames = stream.wait_for_frames().await;
-                stream.has_ended = frames.is_err();
-                stream.unsent_bytes = frames.unwrap_or_else(|error| Frame::Error(error.to_string()).encode());
+        Body::from_stream(futures::stream::unfold(Some(self), |stream| async move {
+            let mut stream = stream?;
+            match stream.wait_for_chunk().await {
+                Ok(chunk) => (!chunk.is_empty()).then_some((Ok::<_, Infallible>(chunk), Some(stream))),
+                // No frame can begin within another.
+                Err(_) if stream.cursor.as_ref().is_some_and(FrameCursor::is_started) => None,
+                Err(error) => Some((Ok(Frame::Error(error.to_string()).encode()), None)),
             }
-            let chunk = stream.unsent_bytes.split_to(stream.unsent_bytes.len().min(BUFFER_BYTES));
-            (!chunk.is_empty()).then_some((Ok::<_, Infallible>(chunk), stream))
         }))
     }
 
     /// Returns no bytes once `to_height` is sent.
-    async fn wait_for_frames(&mut self) -> Result<Bytes> {
+    async fn wait_for_chunk(&mut self) -> Result<Bytes> {
         let heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
         loop {
             self.changes.iter_mut().for_each(watch::Receiver::mark_unchanged);
-            if let Some(frames) = self.load_frames().await? {
-                return Ok(frames);
+            if self.cursor.is_none()
+                && let Some(frame) = self.load_frames().await?
+            {
+                return Ok(frame);
+            }
+            if let Some(cursor) = &mut self.cursor {
+                let chunk = self.api.replication.read_chunk((&self.api.ledger, self.client), cursor).await?;
+                self.cursor.take_if(|cursor| cursor.is_finished());
+                return Ok(chunk);
             }
             if self.full_height >= self.to_height {
                 return Ok(Bytes::new());
@@ -100,6 +103,7 @@ impl ReplicationStream {
         }
     }
 
+    /// Returns a certificate's frame, or sets `cursor`, unless there is nothing to send.
     async fn load_frames(&mut self) -> Result<Option<Bytes>> {
         let api = self.api.clone();
         let ApiState { ledger, replication, history, .. } = &*api;
@@ -114,11 +118,9 @@ impl ReplicationStream {
         }
         if self.epoch_end.take_if(|last_height| *last_height <= self.full_height).is_some() {
             self.epoch += 1;
-            let (epoch, ledger) = (self.epoch, ledger.clone());
-            let job = move || Ok(Frame::EpochStart(ledger.load_epoch_start(epoch)?).encode());
-            return replication
-                .reserve_frames(replication.jobs.run_job_within(MAX_READ_DELAY, job).await?)
-                .map(Some);
+            self.cursor =
+                Some(replication.open_cursor((ledger, self.client), Content::EpochStart(self.epoch)).await?);
+            return Ok(None);
         }
         if let Some(saved) = self.take_saved() {
             return Ok(Some(Frame::Saved(saved).encode()));
@@ -134,20 +136,21 @@ impl ReplicationStream {
         if self.block_height >= last_block {
             return Ok(None);
         }
-        let (height, job_ledger) = (self.block_height + 1, ledger.clone());
-        if let Some(frame) = replication.encode_preliminary(ledger, height)? {
+        let height = self.block_height + 1;
+        self.cursor = replication.open_preliminary(ledger, height);
+        if self.cursor.is_some() {
             self.block_height = height;
-            return Ok(Some(frame));
+        } else if height <= last_full {
+            // A higher block has become full and left memory since `progress`, and a change signals that.
+            let cursor =
+                replication.open_cursor((ledger, self.client), Content::Stored(height..=last_full)).await?;
+            let Content::Stored(heights) = &cursor.content else {
+                unreachable!("a cursor keeps its kind of content")
+            };
+            (self.block_height, self.full_height) = (*heights.end(), *heights.end());
+            self.cursor = Some(cursor);
         }
-        if height > last_full {
-            // The block has become full and left memory since `progress`, and a change signals that.
-            return Ok(None);
-        }
-        let job = move || read_frames(&job_ledger, height, last_full);
-        let (frames, frame_count) = replication.jobs.run_job_within(MAX_READ_DELAY, job).await?;
-        self.block_height += frame_count;
-        self.full_height = self.block_height;
-        replication.reserve_frames(frames).map(Some)
+        Ok(None)
     }
 
     fn take_saved(&mut self) -> Option<SavedCertificate> {

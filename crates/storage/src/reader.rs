@@ -5,6 +5,7 @@ use std::{
     ops::{Range, RangeInclusive},
     path::PathBuf,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,8 @@ use crate::{
 
 /// The least that a scrub counts for one height, so that `max_bytes` bounds its number of reads.
 pub const MIN_SCRUB_BYTES: u64 = 4096;
+/// The nodes that prune ask about the same heights, which [`Reader::find_intact_height`] reads once in this time.
+const INTACT_PERIOD: Duration = Duration::from_secs(10);
 
 /// What the writer publishes to the readers.
 #[derive(Default)]
@@ -46,6 +49,8 @@ pub struct Catalog {
     pub synced: Option<(SegmentHeader, u32)>,
     /// The number of an active segment in which the scrub found a damaged header.
     pub damaged_segment: Option<u32>,
+    /// A time, and the heights that [`Reader::find_intact_height`] has read since.
+    pub intact: Option<(Instant, RangeSet<u64>)>,
 }
 
 impl Catalog {
@@ -208,6 +213,37 @@ impl Reader {
     /// Returns the height to continue from, which is above the tip once the pass is complete.
     pub fn scrub(&self, from_height: Height, max_bytes: u64) -> Result<Height> {
         Ok(self.scrub_range(from_height..=Height::MAX, max_bytes)?.0)
+    }
+
+    /// Reads about `max_bytes` of `heights` from the disk, and returns the height up to which they are intact.
+    pub fn find_intact_height(&self, heights: RangeInclusive<Height>, max_bytes: u64) -> Height {
+        let previous = self.0.catalog.lock().intact.take().filter(|(time, _)| time.elapsed() < INTACT_PERIOD);
+        let (start_time, mut intact) = previous.unwrap_or_else(|| (Instant::now(), RangeSet::new()));
+        let first_height = heights.start().0;
+        let mut height = Height(intact.get(&first_height).map_or(first_height, |range| range.end));
+        let (mut byte_count, mut evicted_segments) = (0, Vec::new());
+        while byte_count < max_bytes && height <= *heights.end() {
+            // A cached page would hide damage on the disk.
+            let (extent, payload) = (self.find_extent(height), self.read_final_payload(height));
+            for extent in [extent.ok().flatten(), payload.ok().flatten().map(|payload| payload.block)]
+                .into_iter()
+                .flatten()
+            {
+                if !evicted_segments.contains(&extent.segment) {
+                    evicted_segments.push(extent.segment);
+                    self.find_segment(extent.segment)
+                        .into_iter()
+                        .flatten()
+                        .for_each(|file| file.evict_cache());
+                }
+            }
+            let Ok(Some(bytes)) = self.read_final_encoded(height) else { break };
+            intact.insert(height.0..height.0 + 1);
+            byte_count += MIN_SCRUB_BYTES.max(bytes.len() as u64);
+            height += 1;
+        }
+        self.0.catalog.lock().intact = Some((start_time, intact));
+        height.saturating_sub(1).min(*heights.end())
     }
 
     /// As [`Self::scrub`], within `heights`. It also returns the number of bytes that it counted.

@@ -379,6 +379,17 @@ impl Writer {
         })?;
         self.sync()
     }
+
+    /// Durably makes the pruned heights from `earliest_height` on readable again. The caller has appended their blocks.
+    /// No [`crate::Scrubber`] may run.
+    pub fn lower_earliest_height(&mut self, earliest_height: Height) -> Result<()> {
+        // Only a segment header records it, and the blocks are durable before that.
+        self.sync()?;
+        let mut catalog = self.reader.0.catalog.lock();
+        catalog.pruned_height = catalog.pruned_height.min(earliest_height.saturating_sub(1));
+        drop(catalog);
+        self.start_segment()
+    }
 }
 
 impl Drop for Writer {

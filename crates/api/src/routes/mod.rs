@@ -59,6 +59,7 @@ pub(crate) fn build_router(api: Arc<ApiState>) -> Router {
         .routes(routes!(chain::get_epoch))
         .routes(routes!(replication::stream_chain))
         .routes(routes!(replication::relay_nonce))
+        .routes(routes!(replication::find_intact_height))
         .routes(routes!(state_sync::get_checkpoint))
         .routes(routes!(state_sync::get_ceremony_block))
         .routes(routes!(change::relay_chunks))

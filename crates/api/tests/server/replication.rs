@@ -201,3 +201,28 @@ async fn follower_that_does_not_read_is_disconnected() {
     validator.wait_for_metric("tiercert_http_evicted_connections_total", 1.0).await;
     validator.wait_for_metric("tiercert_http_streams", 0.0).await;
 }
+
+/// The frames of the stalled readers far exceed `max_connection_bytes`.
+#[tokio::test]
+async fn stalled_readers_end_no_stream_and_continue_within_their_frame() {
+    let limits = Limits { max_connection_bytes: 8 << 20, io_timeout_ms: 600_000, ..Limits::default() };
+    let mut validator = Validator::start_with_limits(limits);
+    let blocks = [0, 0].map(|_| validator.save_block(None, &build_transactions(60, 60_000)));
+    let mut stalled_streams = Vec::new();
+    for _ in 0..24 {
+        for height in [1, 2] {
+            let mut stream =
+                FrameStream::open(&validator, &format!("from_height={height}&to_height={height}")).await;
+            stream.decoder.append(stream.body.frame().await.unwrap().unwrap().data_ref().unwrap());
+            stalled_streams.push(stream);
+        }
+    }
+    let frames = [Frame::Final(blocks[0].clone()), build_preliminary(&blocks[1])];
+    let mut stream = FrameStream::open(&validator, "from_height=1").await;
+    for frame in &frames {
+        assert!(stream.read_frame().await.as_ref() == Some(frame));
+    }
+    for (stream, frame) in stalled_streams.iter_mut().zip(frames.iter().cycle()) {
+        assert!(stream.read_frame().await.as_ref() == Some(frame));
+    }
+}

@@ -288,3 +288,30 @@ fn skip_over_epochs_that_is_interrupted_at_any_sync_happens_wholly_or_not_at_all
         }
     }
 }
+
+#[test]
+fn pruned_heights_return_only_once_all_their_blocks_are_durable() {
+    let log = create_pruned_log(40);
+    let append_blocks = |writer: &mut Writer, reader: &Reader| {
+        for height in 3..reader.get_earliest_height().0 {
+            writer.append(&[Record::Final(CHAIN.build_final(height))]).unwrap();
+        }
+    };
+    let (mut writer, reader, _) = log.open();
+    append_blocks(&mut writer, &reader);
+    drop((writer, reader));
+    assert!(assert_no_damage(&log).get_earliest_height() > Height(20));
+
+    let (mut writer, reader, _) = log.open();
+    append_blocks(&mut writer, &reader);
+    writer.lower_earliest_height(Height(3)).unwrap();
+    drop((writer, reader));
+    let reader = assert_no_damage(&log);
+    assert_eq!((reader.get_earliest_height(), reader.get_tip_height()), (Height(3), Height(40)));
+    drop(reader);
+
+    let (writer, reader, _) = log.open();
+    run_pruning_node(writer, &reader, 80).unwrap();
+    drop(reader);
+    assert!(assert_no_damage(&log).get_earliest_height() > Height(60));
+}
