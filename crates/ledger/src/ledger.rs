@@ -105,7 +105,7 @@ impl Ledger {
             }),
             Request::LoadSnapshotChunk(request) => Response::LoadSnapshotChunk(self.load_chunk(&request)?),
             Request::OfferSnapshot(request) => Response::OfferSnapshot(abci::ResponseOfferSnapshot {
-                result: self.offer_snapshot(request).into(),
+                result: self.offer_snapshot(request)?.into(),
             }),
             Request::ApplySnapshotChunk(request) => Response::ApplySnapshotChunk(self.apply_chunk(request)?),
             _ => bail!("the calls for proposals and vote extensions are not supported"),
@@ -266,17 +266,19 @@ impl Ledger {
         Ok(abci::ResponseLoadSnapshotChunk { chunk: chunk.unwrap_or_default().into() })
     }
 
-    fn offer_snapshot(&self, request: abci::RequestOfferSnapshot) -> OfferResult {
+    fn offer_snapshot(&self, request: abci::RequestOfferSnapshot) -> anyhow::Result<OfferResult> {
         let restoration = &mut self.uncommitted.lock().restoration;
         *restoration = None;
-        match request.snapshot {
+        Ok(match request.snapshot {
             _ if self.get_committed_state().is_some() => OfferResult::Abort,
             Some(snapshot) if snapshot.format != SNAPSHOT_FORMAT => OfferResult::RejectFormat,
             snapshot => {
-                *restoration = snapshot.and_then(|snapshot| Restoration::start(&snapshot, &request.app_hash));
+                let file = self.store.create_temporary_file()?;
+                *restoration =
+                    snapshot.and_then(|snapshot| Restoration::start(&snapshot, &request.app_hash, file));
                 if restoration.is_some() { OfferResult::Accept } else { OfferResult::Reject }
             }
-        }
+        })
     }
 
     fn apply_chunk(
@@ -290,7 +292,8 @@ impl Ledger {
             .as_mut()
             .context("ApplySnapshotChunk arrived without an accepted offer")?;
         let mut response = abci::ResponseApplySnapshotChunk::default();
-        let result = match restoration.add_chunk(request.index as usize, &request.chunk) {
+        let outcome = restoration.add_chunk(request.index as usize, &request.chunk);
+        let result = match outcome.context("cannot keep the chunks of a snapshot on the disk")? {
             ChunkOutcome::Accepted => ChunkResult::Accept,
             ChunkOutcome::Complete(state) => {
                 self.store.write_snapshot(&state)?;

@@ -1,19 +1,26 @@
 //! A state as chunks of accounts, and its restoration from the chunks of untrusted peers.
+//!
+//! Only the last chunk shows whether a snapshot is false. Until then the chunks wait in a file, so a false one takes no memory.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Seek, Write},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tiercert_application::abci::messages::Snapshot;
 use tiercert_types::Hash;
 
 use crate::{
-    state::State,
+    state::{State, compute_app_hash},
     transfer::{Account, AccountKey, encode_value},
-    tree::Accounts,
+    tree::{Accounts, compute_path, compute_sorted_root},
 };
 
 pub(crate) const SNAPSHOT_FORMAT: u32 = 1;
 /// 768 KiB. Every node must cut the same chunks, so another value needs another format.
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
-/// It bounds the memory that a false offer can use, and allows 67 million accounts.
+/// It bounds the disk space that a false offer can use, to 3 GiB, and allows 67 million accounts.
 const MAX_CHUNK_COUNT: usize = 4096;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -70,7 +77,10 @@ pub(crate) fn decode_chunk(chunk: &[u8]) -> Option<Vec<(AccountKey, Account)>> {
 pub(crate) struct Restoration {
     manifest: Manifest,
     next_index: usize,
-    accounts: Accounts,
+    /// The chunks before `next_index`. It has no name, so it ends with the restoration or the process.
+    file: File,
+    /// That of the last account in `file`.
+    last_path: Option<Hash>,
 }
 
 pub(crate) enum ChunkOutcome {
@@ -85,30 +95,53 @@ pub(crate) enum ChunkOutcome {
 
 impl Restoration {
     /// Returns `None` unless `snapshot` claims `certified_app_hash`, which is the only trusted input.
-    pub fn start(snapshot: &Snapshot, certified_app_hash: &[u8]) -> Option<Self> {
+    pub fn start(snapshot: &Snapshot, certified_app_hash: &[u8], file: File) -> Option<Self> {
         let manifest: Manifest = borsh::from_slice(&snapshot.metadata).ok()?;
         let is_consistent = manifest.describe_snapshot() == *snapshot
             && manifest.header.app_hash.0 == certified_app_hash
             && (1..=MAX_CHUNK_COUNT).contains(&manifest.chunk_hashes.len());
-        is_consistent.then(|| Self { manifest, next_index: 0, accounts: Accounts::new() })
+        is_consistent.then_some(Self { manifest, next_index: 0, file, last_path: None })
     }
 
-    pub fn add_chunk(&mut self, index: usize, chunk: &[u8]) -> ChunkOutcome {
+    pub fn add_chunk(&mut self, index: usize, chunk: &[u8]) -> io::Result<ChunkOutcome> {
         let Manifest { header, chunk_hashes } = &self.manifest;
         if index != self.next_index || index >= chunk_hashes.len() {
-            return ChunkOutcome::OutOfOrder;
+            return Ok(ChunkOutcome::OutOfOrder);
         }
         if Hash::compute(&[chunk]) != chunk_hashes[index] {
-            return ChunkOutcome::InvalidChunk;
+            return Ok(ChunkOutcome::InvalidChunk);
         }
-        let Some(accounts) = decode_chunk(chunk) else { return ChunkOutcome::InvalidSnapshot };
-        self.accounts.extend(accounts);
+        let is_ascending = |accounts: Vec<(AccountKey, Account)>| {
+            accounts
+                .iter()
+                .map(|(key, _)| compute_path(key))
+                .all(|path| self.last_path.replace(path) < Some(path))
+        };
+        if !decode_chunk(chunk).is_some_and(is_ascending) {
+            return Ok(ChunkOutcome::InvalidSnapshot);
+        }
+        self.file.write_all(chunk)?;
         self.next_index += 1;
         if self.next_index < chunk_hashes.len() {
-            return ChunkOutcome::Accepted;
+            return Ok(ChunkOutcome::Accepted);
         }
-        header
-            .build_state(&std::mem::take(&mut self.accounts))
-            .map_or(ChunkOutcome::InvalidSnapshot, ChunkOutcome::Complete)
+        let root = self.scan_accounts(|accounts| compute_sorted_root(accounts))?;
+        if compute_app_hash(&header.chain_id, header.height, &root) != header.app_hash {
+            return Ok(ChunkOutcome::InvalidSnapshot);
+        }
+        let accounts = self.scan_accounts(|accounts| Accounts::from_iter(accounts))?;
+        Ok(header.build_state(&accounts).map_or(ChunkOutcome::InvalidSnapshot, ChunkOutcome::Complete))
+    }
+
+    /// Passes the accounts of `file` to `consume`, with one chunk in memory at a time.
+    fn scan_accounts<T>(
+        &self,
+        consume: impl FnOnce(&mut dyn Iterator<Item = (AccountKey, Account)>) -> T,
+    ) -> io::Result<T> {
+        let (mut reader, mut status) = (BufReader::new(&self.file), Ok(()));
+        reader.rewind()?;
+        let read_chunk = |_| Vec::deserialize_reader(&mut reader).map_err(|error| status = Err(error)).ok();
+        let result = consume(&mut (0..self.next_index).map_while(read_chunk).flatten());
+        status.map(|()| result)
     }
 }

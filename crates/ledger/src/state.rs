@@ -21,7 +21,7 @@ pub(crate) struct State {
 }
 
 /// It covers all of [`State`], so a snapshot with the certified hash needs no further check.
-fn compute_app_hash(chain_id: &Hash, height: u64, root: &Hash) -> Hash {
+pub(crate) fn compute_app_hash(chain_id: &Hash, height: u64, root: &Hash) -> Hash {
     Hash::compute(&[b"tiercert-ledger/v1/state", &chain_id.0, &height.to_le_bytes(), &root.0])
 }
 

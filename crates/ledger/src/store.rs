@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
@@ -45,6 +45,7 @@ struct BlockRecord {
 /// Only one process at a time can open a directory.
 pub struct Store {
     database: Database,
+    directory: PathBuf,
 }
 
 impl Store {
@@ -52,7 +53,13 @@ impl Store {
     pub fn open(directory: &Path) -> anyhow::Result<Self> {
         let path = directory.join(DATABASE_FILE);
         let database = Database::builder().set_cache_size(CACHE_BYTES).open(&path);
-        Ok(Self { database: database.with_context(|| format!("cannot open {}", path.display()))? })
+        let database = database.with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self { database, directory: directory.into() })
+    }
+
+    pub(crate) fn create_temporary_file(&self) -> anyhow::Result<File> {
+        tempfile::tempfile_in(&self.directory)
+            .with_context(|| format!("cannot create a file in {}", self.directory.display()))
     }
 
     pub fn open_or_create(directory: &Path) -> anyhow::Result<Self> {

@@ -4,7 +4,7 @@
 //! the depth is about log2 of the number of accounts, and the root depends only on the content. An update returns a new
 //! tree that shares the unchanged nodes. Queries, checks and snapshots therefore read the old one without a lock.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, iter::Peekable, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
@@ -43,7 +43,7 @@ struct Change {
     leaf: Arc<Leaf>,
 }
 
-fn compute_path(key: &AccountKey) -> Hash {
+pub(crate) fn compute_path(key: &AccountKey) -> Hash {
     Hash::compute(&[&key.0])
 }
 
@@ -58,6 +58,32 @@ fn hash_leaf(key: &AccountKey, account: &Account) -> Hash {
 
 fn hash_branch(left: &Hash, right: &Hash) -> Hash {
     Hash::compute(&[&[1], &left.0, &right.0])
+}
+
+/// Returns the root of the tree of `accounts`, without building it. Their paths must strictly ascend.
+pub(crate) fn compute_sorted_root(accounts: impl Iterator<Item = (AccountKey, Account)>) -> Hash {
+    let mut leaves =
+        accounts.map(|(key, account)| (compute_path(&key), hash_leaf(&key, &account))).peekable();
+    leaves.next().map_or(Hash::default(), |first| fold_subtree(first, &mut leaves, 0))
+}
+
+/// Takes the other leaves of the subtree at `depth` whose first leaf has `path` and `leaf_hash`, and returns its hash.
+fn fold_subtree(
+    (path, leaf_hash): (Hash, Hash),
+    leaves: &mut Peekable<impl Iterator<Item = (Hash, Hash)>>,
+    depth: usize,
+) -> Hash {
+    let is_inside =
+        |(other, _): &(Hash, Hash)| (0..depth).all(|bit| get_bit(other, bit) == get_bit(&path, bit));
+    if !leaves.peek().is_some_and(is_inside) {
+        return leaf_hash;
+    }
+    let mut children = [Hash::default(); 2];
+    children[get_bit(&path, depth)] = fold_subtree((path, leaf_hash), leaves, depth + 1);
+    if let Some(first) = leaves.next_if(is_inside) {
+        children[1] = fold_subtree(first, leaves, depth + 1);
+    }
+    hash_branch(&children[0], &children[1])
 }
 
 impl Tree {
@@ -181,5 +207,20 @@ impl TreeProof {
             };
         }
         Some(hash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_of_sorted_accounts_is_that_of_their_tree() {
+        for count in (0..40).chain([5000_u64]) {
+            let create_account =
+                |index: u64| (Hash::compute(&[&index.to_le_bytes()]), Account { balance: index, nonce: 1 });
+            let tree = Tree::Empty.insert_accounts(&(0..count).map(create_account).collect());
+            assert_eq!(compute_sorted_root(tree.iter_accounts()), tree.get_hash(), "{count}");
+        }
     }
 }

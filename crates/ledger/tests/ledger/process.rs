@@ -5,23 +5,29 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command, thread
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::tempdir;
 use tiercert_application::{
-    ApplicationCommand, CheckError,
+    ApplicationCommand, CheckError, Options, RestoreError, Restorer,
     testing::{TestNode, create_options, create_transaction, run_future},
 };
 use tiercert_ledger::Account;
+use tiercert_types::{Hash, SnapshotInfo};
 
 use crate::support::*;
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tiercert-ledger");
 
-/// Returns a node after its first block. The ledger writes its process id to the file `pid`.
-fn start_node(directory: &Path, genesis_text: &str) -> TestNode {
+/// The ledger writes its process id to the file `pid`.
+fn create_child_options(directory: &Path, genesis_text: &str) -> Options {
     let mut options = create_options(directory, genesis_text);
     let script =
         r#"echo $$ > "$1/pid"; exec "$0" serve --directory "$1" --address "$2" --snapshot-interval 4"#;
     let template = format!("sh -c '{script}' '{EXECUTABLE}' {{directory}} {{address}}");
     options.command = Some(ApplicationCommand::parse(&template, &options.address, directory).unwrap());
-    let node = TestNode::start(options, Default::default());
+    options
+}
+
+/// Returns a node after its first block.
+fn start_node(directory: &Path, genesis_text: &str) -> TestNode {
+    let node = TestNode::start(create_child_options(directory, genesis_text), Default::default());
     node.store_block(&[]);
     node.certify_blocks();
     node
@@ -106,4 +112,41 @@ fn sigkill_during_the_execution_changes_no_result() {
     for kill_height in 1..=16 {
         assert_eq!(run_chain(Some(kill_height)), expected, "after a kill at height {kill_height}");
     }
+}
+
+/// The million accounts are in the order of their paths, so only the hash after the last chunk refutes them.
+#[test]
+fn false_snapshot_takes_no_memory() {
+    let mut keys = Vec::from_iter((0..1_u32 << 20).map(|index| Hash::compute(&[&index.to_le_bytes()])));
+    keys.sort_by_cached_key(|key| Hash::compute(&[&key.0]));
+    let encode_chunk =
+        |keys: &[Hash]| borsh::to_vec(&Vec::from_iter(keys.iter().map(|key| (key, 1_u64, 0_u64))));
+    let chunks = Vec::from_iter(keys.chunks(16_384).map(|keys| encode_chunk(keys).unwrap()));
+    let (app_hash, chunk_hashes) =
+        (Hash::default(), Vec::from_iter(chunks.iter().map(|chunk| Hash::compute(&[chunk]))));
+    let metadata = borsh::to_vec(&(CHAIN_ID, 4_u64, app_hash, chunk_hashes)).unwrap();
+    let hash = Hash::compute(&[&metadata]).0.to_vec();
+    let snapshot =
+        SnapshotInfo { app_height: 4, format: 1, chunk_count: chunks.len() as u32, hash, metadata };
+
+    let directory = tempdir().unwrap();
+    let options = create_child_options(directory.path(), r#"{"chain_id": "ledger"}"#);
+    let read_peak_kb = || {
+        let pid = fs::read_to_string(directory.path().join("pid")).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim())).unwrap();
+        status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    run_future(async {
+        let (mut restorer, mut last_index) = (Restorer::connect(&options).await.unwrap(), 0);
+        restorer.get_state().await.unwrap();
+        let initial_kb = read_peak_kb();
+        let fetch_chunk = async |index| {
+            last_index = index;
+            Ok(chunks[index as usize].clone())
+        };
+        let result = restorer.restore_snapshot(&snapshot, &app_hash.0, "liar", fetch_chunk).await;
+        assert!(matches!(result, Err(RestoreError::Rejected(_))) && last_index == 63, "{result:?}");
+        let added_kb = read_peak_kb() - initial_kb;
+        assert!(added_kb < 24_000, "{added_kb} KB for 48 MiB of accounts");
+    });
 }
