@@ -137,7 +137,7 @@ fn register_chain(registry: &mut Registry, api: &ApiState, status: &Status) {
             ("damaged_heights", "Stored heights that await repair from peers", damaged_count),
             (
                 "damaged_files",
-                "1 while an epoch or a copy of a ceremony awaits repair",
+                "1 while an epoch, a copy of a ceremony or skipped blocks await repair",
                 api.ledger.has_damaged_files().into(),
             ),
             ("earliest_height", "The lowest height that is not pruned", status.earliest_height),

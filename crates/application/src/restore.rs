@@ -30,6 +30,12 @@ pub enum RestoreError {
     /// Another snapshot, or the same one from another source, may succeed.
     #[error("{0}")]
     Rejected(String),
+    /// The source has not supplied a chunk.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A false snapshot may have ended the application, as by exhausting its memory.
+    #[error("the connection to the application failed: {0}")]
+    Disconnected(String),
     #[error("{0}")]
     Failed(String),
 }
@@ -61,10 +67,12 @@ impl Restorer {
                 result => break result.map_err(describe_failure)?,
             }
         };
+        tracing::info!("waiting for the application at {address}");
         let open_connection = async || loop {
             match Connection::open(address).await {
                 Ok(connection) => return Ok(connection),
-                Err(error) if Instant::now() > deadline => {
+                // A child may load its state before it listens.
+                Err(error) if process.is_none() && Instant::now() > deadline => {
                     return Err(describe_failure(format!(
                         "cannot connect to the application at {address}: {error}"
                     )));
@@ -104,7 +112,7 @@ impl Restorer {
             repeated_indices.pop_first().or((next_index < snapshot.chunk_count).then_some(next_index))
         {
             next_index = next_index.max(index + 1);
-            let chunk = fetch_chunk(index).await.map_err(RestoreError::Rejected)?.into();
+            let chunk = fetch_chunk(index).await.map_err(RestoreError::Unavailable)?.into();
             let request = Request::ApplySnapshotChunk(RequestApplySnapshotChunk {
                 index,
                 chunk,
@@ -177,6 +185,7 @@ impl Restorer {
     }
 
     async fn send_request(&mut self, request: Request) -> Result<Response, RestoreError> {
-        self.connections.snapshot.send_request(request).await.map_err(describe_failure)
+        let response = self.connections.snapshot.send_request(request).await;
+        response.map_err(|error| RestoreError::Disconnected(error.to_string()))
     }
 }

@@ -56,6 +56,10 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
         .iter_mut()
         .try_for_each(|application| application.install_genesis(directory, &genesis))?;
     install_genesis(&directory.join(&config.genesis), &genesis)?;
+    // The service's user may not be able to create it.
+    if options.data_dir.is_some() {
+        tiercert_storage::create_directory(&config.data_dir)?;
+    }
     install_follower(directory, &config)?;
     Ok(config)
 }

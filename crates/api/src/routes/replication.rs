@@ -13,11 +13,7 @@ use tiercert_types::{
 };
 
 use super::support::{Api, PathResult, QueryResult, parse_json};
-use crate::{
-    error::{ErrorCode, Result},
-    replication::ReplicationStream,
-    stream::build_stream_response,
-};
+use crate::{error::Result, replication::ReplicationStream, stream::build_stream_response};
 
 /// The check of one request delays the other reads of followers by the time for this many bytes.
 const MAX_CHECKED_BYTES: u64 = 8 << 20;
@@ -48,18 +44,16 @@ pub(super) async fn relay_nonce(State(api): Api, body: Bytes) -> Result<Json<Non
 /// Have an archive read blocks from its disk, before their other copies are deleted.
 #[utoipa::path(get, path = "/v1/replication/intact/{from_height}/{to_height}", tag = "replication",
     params(("from_height" = u64, Path), ("to_height" = u64, Path)),
-    responses((status = 200, body = u64, description = "The height up to which they are intact. It may end early, \
-        and is below `from_height` if that block is damaged or absent")))]
+    responses((status = 200, content_type = "application/json", body = u64, description = "The height up to which they are intact. It may end early, \
+        and is below `from_height` if that block is damaged or absent. On any other node it is 0")))]
 pub(super) async fn find_intact_height(
     State(api): Api,
     Extension(client): Extension<ClientId>,
     path: PathResult<(Height, Height)>,
 ) -> Result<Json<Height>> {
     let ((from_height, to_height), reader) = (path?.0, api.ledger.reader.clone());
-    if !reader.is_archive() || from_height == Height::ZERO {
-        return Err(
-            ErrorCode::InvalidRequest.with_message("the node must be an archive, and from_height at least 1")
-        );
+    if !reader.is_archive() {
+        return Ok(Json(Height::ZERO));
     }
     let job = move || Ok(reader.find_intact_height(from_height..=to_height, MAX_CHECKED_BYTES));
     api.replication.reads.run_client_job(client, job).await.map(Json)

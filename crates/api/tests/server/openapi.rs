@@ -52,6 +52,7 @@ async fn every_documented_response_matches_a_real_one() {
     for (template, item) in document["paths"].as_object().unwrap() {
         for (method, operation) in item.as_object().unwrap() {
             let path = template.replace("{height}", "1").replace("{epoch}", "1").replace("{id}", &id);
+            let path = path.replace("{from_height}/{to_height}", "1/1");
             let mut queries = vec![String::new()];
             for parameter in operation["parameters"].as_array().into_iter().flatten() {
                 assert!(parameter["schema"].is_object(), "{parameter}");
@@ -132,7 +133,7 @@ async fn every_documented_response_matches_a_real_one() {
             );
         }
     }
-    assert_eq!(operation_count, 26);
+    assert_eq!(operation_count, 27);
 }
 
 #[tokio::test]

@@ -1,13 +1,17 @@
 //! The restoration of a snapshot of three chunks.
 
+use std::time::Duration;
+
 use tiercert_application::{
-    RestoreError, Restorer,
+    ApplicationCommand, RestoreError, Restorer,
     abci::{
         Response,
         messages::{ResponseApplySnapshotChunk, response_apply_snapshot_chunk::Result as ChunkResult},
     },
+    testing::create_options,
 };
 use tiercert_types::SnapshotInfo;
+use tokio::time::timeout;
 
 use crate::mock::{Fault, Fixture, SNAPSHOT_HEIGHT, start_mock};
 
@@ -50,7 +54,7 @@ async fn false_snapshot_that_the_application_accepts_is_refused() {
 #[tokio::test]
 async fn failed_download_is_followed_by_a_new_offer() {
     let (mut restorer, mock) = connect_restorer().await;
-    assert!(matches!(restore_snapshot(&mut restorer, None).await, Err(RestoreError::Rejected(_))));
+    assert!(matches!(restore_snapshot(&mut restorer, None).await, Err(RestoreError::Unavailable(_))));
     mock.take_calls();
     restore_snapshot(&mut restorer, Some(CERTIFIED_HASH)).await.unwrap();
     assert_eq!(mock.take_calls(), ["OfferSnapshot", "Chunk 0", "Chunk 1", "Chunk 2", "Info"]);
@@ -81,4 +85,14 @@ async fn endless_retries_end_with_a_rejection() {
         restore_snapshot(&mut restorer, Some(CERTIFIED_HASH)).await,
         Err(RestoreError::Rejected(_))
     ));
+}
+
+#[tokio::test]
+async fn child_may_take_long_before_it_listens() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = create_options(directory.path(), r#"{"chain_id": "test"}"#);
+    options.command =
+        Some(ApplicationCommand::parse("sleep 1000", &options.address, directory.path()).unwrap());
+    tokio::time::pause();
+    assert!(timeout(Duration::from_secs(60), Restorer::connect(&options)).await.is_err());
 }

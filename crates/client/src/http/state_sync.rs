@@ -1,6 +1,6 @@
 //! The requests of a node that starts in the middle of a chain. Only the execution proof is verified here.
 
-use std::{sync::atomic::AtomicUsize, time::Duration};
+use std::{ops::RangeInclusive, sync::atomic::AtomicUsize, time::Duration};
 
 use tiercert_types::{Epoch, ExecutionProof, Height, Level, SnapshotInfo};
 
@@ -48,6 +48,16 @@ impl Endpoints {
         height: Height,
     ) -> Result<Vec<u8>, Failure> {
         self.fetch_body(endpoint_index, &format!("/v1/replication/ceremony-blocks/{height}")).await
+    }
+
+    /// Returns the height up to which an archive has just read `heights` from its disk. It may end early.
+    pub async fn fetch_intact_height(
+        &self,
+        endpoint_index: usize,
+        heights: RangeInclusive<Height>,
+    ) -> Result<Height, Failure> {
+        let path = format!("/v1/replication/intact/{}/{}", heights.start(), heights.end());
+        serde_json::from_slice(&self.fetch_body(endpoint_index, &path).await?).map_err(Failure::from_invalid)
     }
 
     async fn fetch_body(&self, endpoint_index: usize, path: &str) -> Result<Vec<u8>, Failure> {

@@ -84,6 +84,11 @@ impl CeremonyFiles {
         self.write_value(&format_checkpoint_name(checkpoint.epoch), checkpoint)
     }
 
+    pub fn remove_checkpoint(&self, epoch: Epoch) -> Result<()> {
+        let path = self.config.data_dir.join(format_checkpoint_name(epoch));
+        fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))
+    }
+
     pub fn read_block(&self, height: Height) -> Result<Option<CeremonyBlock>> {
         let name = format!("{BLOCK_DIRECTORY}/{height}");
         // The page cache would hide damage of the disk.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tiercert_api::Ledger;
 use tiercert_dkg::{Ceremony, Checkpoint, Chunk, Eligibility, Participant, ShareError, Step};
@@ -67,12 +67,12 @@ impl Resources {
     }
 
     /// Returns the epoch of the log, or else the one whose ceremony dealt the present shares: if this node lacks its
-    /// share, or must find that ceremony's blocks before it prunes them.
+    /// share, must find that ceremony's blocks before it prunes them, or supplies them as an archive.
     fn find_first_epoch(&self) -> Result<Epoch> {
         let (latest, _) = self.read_epoch(self.reader.get_epoch())?;
         let lacks_share =
             self.files.find_share_keys(&latest).is_some() && self.files.read_share(&latest).is_none();
-        if (lacks_share || !self.files.config.archives.is_empty())
+        if (lacks_share || self.reader.is_archive() || !self.files.config.archives.is_empty())
             && let Some(epoch) = find_dealing_epoch(&self.genesis, &self.reader, latest.epoch)?
             && (lacks_share
                 || !self.files.read_checkpoint(epoch)?.is_some_and(|stored| stored.has_started_change()))
@@ -124,6 +124,8 @@ struct Runner<'a> {
     /// An earlier epoch lists this node's vote key, and this one does not.
     has_left: bool,
     approval: OwnApproval,
+    /// Whether the replay began at a checkpoint from the file.
+    is_resumed: bool,
     stored_checkpoint_height: Height,
     /// Spreads the writes of the nodes on one disk.
     checkpoint_phase: u64,
@@ -140,7 +142,8 @@ impl<'a> Runner<'a> {
         let ((info, first_height), files) = (resources.read_epoch(epoch)?, &resources.files);
         mailbox.modify_state(|state| state.derived_epoch = state.derived_epoch.max(Some(epoch)));
         let create_checkpoint = || Checkpoint::new(epoch, resources.skip_old_blocks(first_height));
-        let checkpoint = files.read_checkpoint(epoch)?.unwrap_or_else(create_checkpoint);
+        let stored = files.read_checkpoint(epoch)?;
+        let (is_resumed, checkpoint) = (stored.is_some(), stored.unwrap_or_else(create_checkpoint));
         Ok(Self {
             resources,
             mailbox,
@@ -150,6 +153,7 @@ impl<'a> Runner<'a> {
                 .map(|secret| Participant::new(secret, files.read_share(&info))),
             has_left: resources.has_left_before(&info),
             approval: OwnApproval::read_file(files, &resources.genesis)?,
+            is_resumed,
             stored_checkpoint_height: checkpoint.next_height,
             checkpoint_phase: rand::random_range(0..CHECKPOINT_BLOCK_COUNT),
             ceremony: attach_stored_blocks(
@@ -186,7 +190,7 @@ impl<'a> Runner<'a> {
                     self.apply_block(&header, &system_data)?
                 }
                 None if height < reader.get_earliest_height() => {}
-                _ if has_ended => break,
+                _ if has_ended => return self.check_replay(),
                 Some(_) => thread::sleep(POLL_INTERVAL),
                 None => {
                     self.update_approval();
@@ -194,6 +198,21 @@ impl<'a> Runner<'a> {
                     self.wait_for_input();
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Every correct checkpoint of an ended epoch that dealt shares leads to a ready change. After a false one, the retry
+    /// replays the whole epoch, or waits until the `pruning` thread has fetched and verified its ceremony.
+    fn check_replay(&self) -> Result<()> {
+        let (Resources { genesis, reader, files, .. }, epoch) =
+            (self.resources, self.ceremony.get_current_epoch().epoch);
+        if self.is_resumed
+            && self.ceremony.get_ready_height().is_none()
+            && find_dealing_epoch(genesis, reader, epoch + 1)? == Some(epoch)
+        {
+            files.remove_checkpoint(epoch)?;
+            bail!("the checkpoint of epoch {epoch} does not lead to the next epoch, and is discarded");
         }
         Ok(())
     }

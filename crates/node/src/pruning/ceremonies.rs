@@ -4,24 +4,25 @@
 //! share from that ceremony and its vote key.
 
 use std::{
-    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tiercert_api::Ledger;
 use tiercert_client::Endpoints;
 use tiercert_dkg::{Ceremony, Checkpoint};
 use tiercert_storage::Reader;
 use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, EpochStart, Genesis, Hash, Height};
 
+use super::{
+    checkpoints::{fetch_agreed_checkpoint, fetch_checkpoint},
+    hedging::fetch_from_any,
+};
 use crate::ceremony::{CeremonyFiles, attach_stored_blocks, find_dealing_epoch, read_epoch};
 
 /// The copies are read again at this interval, which finds damage.
 const CHECK_INTERVAL: Duration = Duration::from_secs(24 * 3600);
-/// Another node's checkpoint may be this far above the tip, which was read before it.
-pub const MAX_CHECKPOINT_LEAD: u64 = 1024;
 
 pub struct CeremonyKeeper {
     reader: Reader,
@@ -29,37 +30,8 @@ pub struct CeremonyKeeper {
     files: Arc<CeremonyFiles>,
     /// That of a running node, which learns of damage.
     ledger: Option<Arc<Ledger>>,
-    /// The log's epoch at the last complete check of the copies, and its time.
-    checked: Option<(Epoch, Instant)>,
-}
-
-/// Returns the first result of `fetch` that succeeds.
-pub async fn fetch_from_any<T>(endpoints: &Endpoints, fetch: impl AsyncFn(usize) -> Result<T>) -> Result<T> {
-    let mut failures = Vec::new();
-    for index in 0..endpoints.get_count() {
-        match fetch(index).await {
-            Ok(value) => return Ok(value),
-            Err(error) => failures.push(format!("{}: {error:#}", endpoints.get_url(index))),
-        }
-    }
-    bail!("{}", failures.join("; "))
-}
-
-/// Returns another node's checkpoint of the epoch `info`, if its `next_height` is within `heights`.
-pub async fn fetch_checkpoint(
-    endpoints: &Endpoints,
-    index: usize,
-    (chain_id, info): (&Hash, &EpochInfo),
-    heights: RangeInclusive<Height>,
-) -> Result<Checkpoint> {
-    let checkpoint: Checkpoint = borsh::from_slice(&endpoints.fetch_checkpoint(index, info.epoch).await?)?;
-    ensure!(
-        heights.contains(&checkpoint.next_height),
-        "its checkpoint is at height {}",
-        checkpoint.next_height
-    );
-    ensure!(checkpoint.verify_approvals(chain_id, info), "its checkpoint has an invalid approval");
-    Ok(checkpoint)
+    /// The log's epoch at the last complete check of the copies, the epoch that dealt its shares, and the time.
+    checked: Option<(Epoch, Option<Epoch>, Instant)>,
 }
 
 impl CeremonyKeeper {
@@ -72,33 +44,42 @@ impl CeremonyKeeper {
         Self { reader, genesis, files, ledger, checked: None }
     }
 
-    fn report_damage(&self, is_damaged: bool) {
-        self.ledger.iter().for_each(|ledger| ledger.set_ceremony_damage(is_damaged));
+    /// Returns `sources`, for a file that the node lacks. Store votes pause from now on, until a check is complete.
+    fn report_loss<'a>(&self, sources: Option<&'a Endpoints>) -> Result<&'a Endpoints> {
+        self.ledger.iter().for_each(|ledger| ledger.set_ceremony_damage(true));
+        sources.context("the configuration lists neither `archives` nor `upstreams`")
     }
 
-    /// Fetches a file that the node lacks. Store votes pause from now on, until a check is complete.
     async fn fetch_lost_file<T>(
         &self,
         sources: Option<&Endpoints>,
         fetch: impl AsyncFn(&Endpoints, usize) -> Result<T>,
     ) -> Result<T> {
-        self.report_damage(true);
-        let sources = sources.context("the configuration lists neither `archives` nor `upstreams`")?;
+        let sources = self.report_loss(sources)?;
         fetch_from_any(sources, async |index| fetch(sources, index).await).await
     }
 
     /// Returns the height from which the `ceremony` thread needs the log. The earlier blocks that it needs are copied.
-    pub async fn find_first_needed_height(&mut self, sources: Option<&Endpoints>) -> Result<Height> {
-        let epoch = self.reader.get_epoch();
-        let is_checked =
-            self.checked.is_some_and(|(checked, time)| checked == epoch && time.elapsed() < CHECK_INTERVAL);
-        let uncopied_height =
-            if is_checked { None } else { self.copy_dealing_ceremony(epoch, sources).await? };
-        if !is_checked && uncopied_height.is_none() {
-            self.checked = Some((epoch, Instant::now()));
+    pub async fn find_first_needed_height(
+        &mut self,
+        sources: Option<&Endpoints>,
+        archives: Option<&Endpoints>,
+    ) -> Result<Height> {
+        let (epoch, mut uncopied_height) = (self.reader.get_epoch(), None);
+        // The `ceremony` thread deletes a checkpoint that it finds false.
+        let is_checked = self.checked.is_some_and(|(checked_epoch, dealing_epoch, time)| {
+            checked_epoch == epoch
+                && time.elapsed() < CHECK_INTERVAL
+                && dealing_epoch.is_none_or(|epoch| self.read_checkpoint(epoch).is_some())
+        });
+        if !is_checked {
+            let dealing_epoch = find_dealing_epoch(&self.genesis, &self.reader, epoch)?;
+            if let Some(dealing_epoch) = dealing_epoch {
+                uncopied_height = self.copy_dealing_ceremony(dealing_epoch, sources).await?;
+            }
+            self.checked = uncopied_height.is_none().then(|| (epoch, dealing_epoch, Instant::now()));
         }
-        let height = self.find_checkpoint_height(epoch, sources).await?;
-        self.report_damage(false);
+        let height = self.find_checkpoint_height(epoch, archives.or(sources)).await?;
         Ok(uncopied_height.unwrap_or(height))
     }
 
@@ -113,14 +94,14 @@ impl CeremonyKeeper {
         if first_height >= earliest_height {
             return Ok(first_height);
         }
-        let heights = earliest_height..=self.reader.get_tip_height() + MAX_CHECKPOINT_LEAD;
-        let fetch = async |sources: &Endpoints, index| {
-            fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), heights.clone()).await
+        let is_plausible =
+            async |height| (earliest_height..=self.reader.get_tip_height() + 1).contains(&height);
+        let checkpoint = async {
+            fetch_agreed_checkpoint(self.report_loss(sources)?, (&self.genesis.chain_id, &info), is_plausible)
+                .await
         };
-        let checkpoint = self
-            .fetch_lost_file(sources, fetch)
-            .await
-            .with_context(|| format!("the checkpoint of epoch {epoch} is lost"))?;
+        let checkpoint =
+            checkpoint.await.with_context(|| format!("the checkpoint of epoch {epoch} is lost"))?;
         self.files.write_checkpoint(&checkpoint).map(|()| checkpoint.next_height)
     }
 
@@ -129,16 +110,13 @@ impl CeremonyKeeper {
         self.files.read_checkpoint(epoch).ok()?
     }
 
-    /// Copies or checks the ceremony that dealt the shares of `present_epoch`. If the `ceremony` thread has yet to find
+    /// Copies or checks the ceremony of `epoch`, which dealt the present shares. If the `ceremony` thread has yet to find
     /// its start in the log, this returns the height from which that thread needs the log.
     async fn copy_dealing_ceremony(
         &self,
-        present_epoch: Epoch,
+        epoch: Epoch,
         sources: Option<&Endpoints>,
     ) -> Result<Option<Height>> {
-        let Some(epoch) = find_dealing_epoch(&self.genesis, &self.reader, present_epoch)? else {
-            return Ok(None);
-        };
         let (info, first_height) = read_epoch(&self.genesis, &self.reader, epoch)?;
         let next_start = self.reader.read_epoch_start(epoch + 1)?.context("the next epoch is not stored")?;
         let stored = self.read_checkpoint(epoch);
@@ -150,8 +128,9 @@ impl CeremonyKeeper {
         } else {
             let fetch = async |sources: &Endpoints, index| {
                 let heights = first_height..=next_start.last_header.get_height();
+                let is_plausible = async |height| heights.contains(&height);
                 let checkpoint =
-                    fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), heights).await?;
+                    fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), is_plausible).await?;
                 ensure!(checkpoint.has_started_change(), "its checkpoint precedes the ceremony");
                 self.copy_blocks(checkpoint.next_height, &next_start, Some(sources)).await?;
                 self.verify_ceremony(&info, &checkpoint, &next_start).map(|()| checkpoint)

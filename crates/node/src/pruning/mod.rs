@@ -2,7 +2,11 @@
 
 pub mod archives;
 pub mod ceremonies;
-pub mod index_horizon;
+pub mod checkpoints;
+pub mod gap;
+pub mod hedging;
+mod index_horizon;
+pub mod rules;
 
 use std::{
     sync::{Arc, Weak},
@@ -20,7 +24,9 @@ use tokio::{
 };
 
 use self::{
-    archives::find_archived_height, ceremonies::CeremonyKeeper, index_horizon::limit_to_index_horizon,
+    ceremonies::CeremonyKeeper,
+    gap::{confirm_gap, record_confirmed_gap},
+    rules::{Limit, Rules},
 };
 use crate::{ceremony::Resources, threads::spawn_thread, ticker::Ticker};
 
@@ -31,8 +37,8 @@ const APPLICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A limit is logged once it has lasted for this many steps, so an archive's restart causes no warning.
 const WARNING_STEP_COUNT: u32 = 15;
 const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
-/// A node keeps this fraction more than `retain_blocks`, so that `sync-state` finds the oldest block that it has chosen.
-const SLACK_DIVISOR: u64 = 8;
+/// The archives read the blocks of one step, which must not delay the check of the ceremony for long.
+const MAX_STEP_HEIGHTS: u64 = 4096;
 
 struct Pruner {
     resources: Resources,
@@ -42,11 +48,12 @@ struct Pruner {
     /// It must not keep the application's process alive.
     application: Option<Weak<ApplicationHost>>,
     ceremonies: CeremonyKeeper,
+    is_gap_confirmed: bool,
 }
 
 /// The thread ends with the process. A stop at any point only delays the pruning.
 ///
-/// Without `archives`, it only checks the copies that a pruned log needs. Store votes wait for its first check.
+/// Without `archives`, it only checks what a pruned log needs. Store votes wait for its first check.
 pub fn start_pruning(
     resources: Resources,
     archives: Option<Endpoints>,
@@ -63,7 +70,8 @@ pub fn start_pruning(
     let sources = (!urls.is_empty()).then(|| Endpoints::new(&urls, Options::default())).transpose()?;
     let ceremonies = CeremonyKeeper::new(reader, genesis, files, Some(ledger.clone()));
     let application = application.map(Arc::downgrade);
-    let mut pruner = Pruner { resources, archives, sources, application, ceremonies };
+    let mut pruner =
+        Pruner { resources, archives, sources, application, ceremonies, is_gap_confirmed: false };
     spawn_thread("pruning", move || {
         let (mut ticker, mut failure_count) = (Ticker::new(STEP_INTERVAL), 0);
         loop {
@@ -73,8 +81,8 @@ pub fn start_pruning(
             failure_count = if cause.is_some() { failure_count + 1 } else { 0 };
             match cause {
                 Some(cause) if failure_count % WARNING_STEP_COUNT == 1 && ledger.has_damaged_files() => tracing::warn!(
-                    "this node casts no store vote until its copy of a ceremony is repaired: {cause:#}. If it lists no \
-                     node that has the copy, stop it and run `tiercert sync-state`"
+                    "this node casts no store vote: {cause:#}. List `archives` that have what it lacks, or stop it and run \
+                     `tiercert sync-state`"
                 ),
                 Some(cause) if failure_count == WARNING_STEP_COUNT => tracing::warn!("pruning has stopped: {cause:#}"),
                 _ => {}
@@ -107,53 +115,48 @@ pub async fn warn_while_past_retention(Resources { genesis, reader, ledger, .. }
     }
 }
 
-struct Limit {
-    kind: PruningLimit,
-    /// `None` if the rule only has a lower bound than `retain_blocks`.
-    cause: Option<anyhow::Error>,
-}
-
 impl Pruner {
     /// Fails with the rule that has kept blocks beyond `retain_blocks`.
     async fn run_step(&mut self) -> Result<(), Limit> {
         let describe_failure = |kind| move |cause| Limit { kind, cause: Some(cause) };
+        let (Resources { genesis, reader, ledger, files }, archives) =
+            (&self.resources, self.archives.as_ref());
         // It also replaces lost files, so it runs even if nothing can be pruned.
-        let ceremony_height = self.ceremonies.find_first_needed_height(self.sources.as_ref()).await;
-        let ceremony_height = ceremony_height.map_err(describe_failure(PruningLimit::Ceremony));
-        let Some(archives) = self.archives.as_ref().filter(|_| !self.resources.ledger.has_damaged_files())
-        else {
-            return ceremony_height.map(drop);
-        };
-        let Some(retained_height) = self.find_retained_height().await else { return Ok(()) };
-        let archived_height = find_archived_height(archives, &self.resources.genesis.chain_id).await;
-        let bounds = [
-            (archived_height.map_err(describe_failure(PruningLimit::Archives))? + 1, PruningLimit::Archives),
-            (ceremony_height?, PruningLimit::Ceremony),
-            (
-                self.find_application_height().await.map_err(describe_failure(PruningLimit::Application))?,
-                PruningLimit::Application,
-            ),
-        ];
-        let (height, kind) =
-            bounds.into_iter().min_by_key(|(height, _)| *height).expect("there are three bounds");
-        self.resources.reader.prune_below(height.min(retained_height)).expect("the directory is no archive");
-        if height < retained_height { Err(Limit { kind, cause: None }) } else { Ok(()) }
-    }
-
-    /// Returns the first height that the store votes and the transaction index need, if that is above the earliest one.
-    async fn find_retained_height(&self) -> Option<Height> {
-        let Resources { genesis, reader, ledger, .. } = &self.resources;
+        let ceremony_height = self.ceremonies.find_first_needed_height(self.sources.as_ref(), archives).await;
+        let has_keys = files.vote_key.is_some();
+        if has_keys || archives.is_some() {
+            if !self.is_gap_confirmed {
+                confirm_gap(genesis, reader, files, archives)
+                    .await
+                    .map_err(describe_failure(PruningLimit::Archives))?;
+                self.is_gap_confirmed = true;
+            }
+            // A full disk must not stop the pruning. Without the file, the next start asks the archives again.
+            if let Err(error) = record_confirmed_gap(&files.config.data_dir) {
+                tracing::debug!("the next step repeats this: {error:#}");
+            }
+        }
+        if ceremony_height.is_ok() {
+            ledger.set_ceremony_damage(false);
+        }
+        if archives.is_none() || ledger.has_damaged_files() {
+            return ceremony_height.map(drop).map_err(describe_failure(PruningLimit::Ceremony));
+        }
         let (retain_blocks, saved_height) =
-            (ledger.get_epoch_info().retain_blocks?, Height(ledger.get_status().saved_height));
-        let (earliest_height, height) = (
-            reader.get_earliest_height(),
-            saved_height.saturating_sub(retain_blocks + retain_blocks / SLACK_DIVISOR) + 1,
-        );
+            (ledger.get_epoch_info().retain_blocks, Height(ledger.get_status().saved_height));
         let read_slot =
             async |height| Ok(reader.read_finality(height)?.context("the block is not stored")?.header.slot);
-        let height =
-            limit_to_index_horizon(genesis, earliest_height..=height, saved_height, read_slot).await.ok()?;
-        (height > earliest_height).then_some(height)
+        let earliest_height = reader.get_earliest_height();
+        let (height, limit) = Rules { genesis, reader, archives, has_keys, retain_blocks, saved_height }
+            .find_first_retained_height(
+                earliest_height..=earliest_height + MAX_STEP_HEIGHTS,
+                read_slot,
+                std::future::ready(ceremony_height),
+                self.find_application_height(),
+            )
+            .await;
+        reader.prune_below(height).expect("the directory is no archive");
+        limit.map_or(Ok(()), Err)
     }
 
     /// Also deletes the results of the blocks that are pruned already.

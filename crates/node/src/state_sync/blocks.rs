@@ -1,6 +1,6 @@
 //! Copies verified epochs and blocks into a log.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiercert_client::Endpoints;
@@ -10,10 +10,17 @@ use tiercert_types::{
     Epoch, EpochInfo, EpochStart, FinalBlock, Genesis, Height, Record, replication::StreamRequest,
 };
 
-use crate::{pruning::ceremonies::fetch_from_any, record_stream::RecordStream};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{pruning::hedging::fetch_from_any, record_stream::RecordStream};
 
 /// Bounds the unsynced bytes, and the work that an interruption loses.
 const SYNC_BLOCK_COUNT: u64 = 64;
+/// The next endpoint takes over from one that supplies fewer than this many blocks in each block interval.
+const MIN_BLOCKS_PER_INTERVAL: u64 = 16;
+/// The time over which that is measured. It doubles after each round of the endpoints, since the own link may be the limit.
+const FIRST_RATE_PERIOD: Duration = Duration::from_secs(3);
+const MAX_RATE_PERIOD: Duration = Duration::from_secs(48);
 
 pub struct BlockCopier<'a> {
     genesis: &'a Genesis,
@@ -63,46 +70,79 @@ impl<'a> BlockCopier<'a> {
     }
 
     /// Afterwards the log has every block from `first_height` to the tip. It skips ahead if it ends below that range.
-    pub async fn copy_blocks(mut self, first_height: Height) -> Result<()> {
-        let (tip_height, mut failures) = (self.tip.block.header.get_height(), Vec::new());
-        for index in (0..self.endpoints.get_count()).cycle() {
-            let stored_height = self.reader.get_tip_height();
-            if stored_height >= tip_height {
-                break;
-            }
-            let Err(error) = self.copy_range(index, first_height.max(stored_height + 1)).await else {
-                continue;
-            };
-            if error.is::<tiercert_storage::Error>() {
-                return Err(error);
-            }
-            if self.reader.get_tip_height() > stored_height {
+    pub async fn copy_blocks(&mut self, first_height: Height) -> Result<()> {
+        self.copy_heights(
+            first_height.max(self.reader.get_tip_height() + 1),
+            self.tip.block.header.get_height(),
+        )
+        .await
+    }
+
+    /// Copies the pruned blocks from `first_height` on again. After an interruption they are all still pruned.
+    pub async fn restore_pruned_blocks(&mut self, first_height: Height) -> Result<()> {
+        self.copy_heights(first_height, self.reader.get_earliest_height() - 1).await?;
+        Ok(self.writer.lower_earliest_height(first_height)?)
+    }
+
+    async fn copy_heights(&mut self, mut next_height: Height, last_height: Height) -> Result<()> {
+        let (endpoint_count, mut failures) = (self.endpoints.get_count(), Vec::new());
+        let (mut index, mut rate_period) = (0, FIRST_RATE_PERIOD);
+        while next_height <= last_height {
+            let previous_height = next_height;
+            let result = self.copy_range(index, &mut next_height, last_height, rate_period).await;
+            if next_height > previous_height {
                 failures.clear();
             }
-            failures.push(format!("{}: {error:#}", self.endpoints.get_url(index)));
-            if failures.len() > self.endpoints.get_count() {
+            match result {
+                Err(error) if error.is::<tiercert_storage::Error>() => return Err(error),
+                Err(error) => failures.push(format!("{}: {error:#}", self.endpoints.get_url(index))),
+                Ok(()) => failures.clear(),
+            }
+            if failures.len() > endpoint_count {
                 self.writer.sync()?;
-                let height = first_height.max(stored_height + 1);
-                bail!("no endpoint supplies the block at height {height}: {}", failures[1..].join("; "));
+                bail!("no endpoint supplies the block at height {next_height}: {}", failures[1..].join("; "));
+            }
+            index = (index + 1) % endpoint_count;
+            if index == 0 {
+                rate_period = MAX_RATE_PERIOD.min(2 * rate_period);
             }
         }
         Ok(self.writer.sync()?)
     }
 
-    async fn copy_range(&mut self, endpoint_index: usize, from_height: Height) -> Result<()> {
-        let (to_height, epoch) = (self.tip.block.header.get_height(), self.tip.block.header.get_epoch());
+    /// Advances `next_height`, until it passes `to_height` or the endpoint is too slow.
+    async fn copy_range(
+        &mut self,
+        endpoint_index: usize,
+        next_height: &mut Height,
+        to_height: Height,
+        rate_period: Duration,
+    ) -> Result<()> {
+        let (from_height, epoch) = (*next_height, self.tip.block.header.get_epoch());
         // With the tip's epoch, the stream has only blocks.
         let request = StreamRequest { from_height, to_height: Some(to_height), epoch };
         let mut stream = RecordStream::new(self.endpoints.open_replication_stream(endpoint_index, request));
-        let mut verifier = None;
+        let period_block_count = (MIN_BLOCKS_PER_INTERVAL * rate_period.as_millis() as u64)
+            .div_ceil(self.genesis.block_interval_ms);
+        let (mut verifier, mut deadline) = (None, Instant::now());
         for height in from_height.iter_through(to_height) {
+            if height.distance_from(from_height) % period_block_count == 0 {
+                deadline = Instant::now() + rate_period;
+            }
+            let Ok(record) = timeout_at(deadline, stream.read_record()).await else {
+                ensure!(
+                    height > from_height || rate_period < MAX_RATE_PERIOD,
+                    "it sent no block in {rate_period:?}"
+                );
+                return Ok(());
+            };
             let starts =
                 &self.starts[..self.starts.partition_point(|start| start.get_first_height() <= height)];
             let current = match verifier.take().filter(|(start_count, _)| *start_count == starts.len()) {
                 Some((_, current)) => current,
                 None => EpochVerifier::new(self.genesis, starts.last().map(|start| &**start))?,
             };
-            let block = verify_block(&current, stream.read_record().await?, height)?;
+            let block = verify_block(&current, record?, height)?;
             verifier = Some((starts.len(), current));
             let missing_starts =
                 starts.iter().filter(|start| start.info.epoch > self.reader.get_epoch()).cloned();
@@ -113,6 +153,7 @@ impl<'a> BlockCopier<'a> {
                     missing_starts.map(Record::EpochStart).chain([Record::Final(block)]),
                 ))?;
             }
+            *next_height = height + 1;
             if height.0 % SYNC_BLOCK_COUNT == 0 {
                 self.writer.sync()?;
             }

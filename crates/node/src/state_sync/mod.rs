@@ -8,10 +8,11 @@ mod snapshots;
 
 use std::{cmp::Reverse, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use tiercert_api::PruningLimit;
 use tiercert_client::{Client, Options};
-use tiercert_config::{NodeConfig, NodeSetup, check_directory_owner, load_node};
-use tiercert_storage::Reader;
+use tiercert_config::{NodeSetup, check_directory_owner, load_node};
+use tiercert_dkg::Checkpoint;
 use tiercert_types::{Epoch, Genesis, Header, Height, Level, TransactionIndex};
 use tokio::runtime::Builder;
 
@@ -19,9 +20,11 @@ use self::{blocks::BlockCopier, snapshots::restore_application};
 use crate::{
     ceremony::CeremonyFiles,
     pruning::{
-        archives::{connect_archives, find_archived_height},
-        ceremonies::{CeremonyKeeper, MAX_CHECKPOINT_LEAD, fetch_checkpoint, fetch_from_any},
-        index_horizon::limit_to_index_horizon,
+        archives::connect_archives,
+        ceremonies::CeremonyKeeper,
+        checkpoints::fetch_agreed_checkpoint,
+        gap::{find_unarchived_height, is_gap_confirmed, record_confirmed_gap},
+        rules::{Limit, Rules, SLACK_DIVISOR},
     },
     store::{Store, open_store},
 };
@@ -39,22 +42,26 @@ pub struct SyncSummary {
 /// Reads from `urls`, in order.
 pub fn sync_state(config_path: &Path, urls: &[String]) -> Result<SyncSummary> {
     let NodeSetup { config, genesis, keys, .. } = load_node(config_path)?;
-    check_directory_owner(&config.data_dir)?;
+    // Root would also leave the application's files, which are beside the configuration, to itself.
+    [config_path, &config.data_dir].into_iter().try_for_each(check_directory_owner)?;
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let client = Client::new(genesis.clone(), urls, Options::default())?;
-    let store = open_store(&config, &genesis, keys.map(|keys| keys.vote_key))?;
-    runtime.block_on(run_sync(&config, genesis, store, &client, urls))
+    let vote_key = keys.map(|keys| keys.vote_key);
+    let store = open_store(&config, &genesis, vote_key)?;
+    let files = Arc::new(CeremonyFiles { config, vote_key, secrets: Default::default() });
+    runtime.block_on(run_sync(files, genesis, store, &client, urls))
 }
 
 /// Returns the highest saved block that an endpoint proves, and a client that tries the highest endpoints first. The
-/// others would make each request wait. A halted chain has such a block too.
-async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Client)> {
+/// others would make each request wait. A halted chain has such a block too. The height is the lowest that any claims to have.
+async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Client, Height)> {
     let endpoints = client.get_endpoints();
     let statuses =
         futures::future::join_all((0..urls.len()).map(|index| endpoints.get_endpoint_status(index))).await;
     if statuses.iter().all(Result::is_err) {
         endpoints.get_status().await?;
     }
+    let lowest_height = statuses.iter().flatten().map(|status| Height(status.earliest_height)).min();
     let heights = statuses.iter().map(|status| status.as_ref().map_or(0, |status| status.saved_height));
     let mut sources = Vec::from_iter(heights.zip(urls));
     sources.sort_by_key(|&(height, _)| Reverse(height));
@@ -62,7 +69,7 @@ async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Cli
     let mut error = anyhow::anyhow!("no endpoint has a saved block");
     for (height, _) in sources.into_iter().filter(|&(height, _)| height > 0) {
         match client.get_finality(height, Level::Saved).await {
-            Ok(served) => return Ok((served.value.header, client)),
+            Ok(served) => return Ok((served.value.header, client, lowest_height.unwrap_or_default())),
             Err(cause) => error = cause.into(),
         }
     }
@@ -70,64 +77,111 @@ async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Cli
 }
 
 async fn run_sync(
-    config: &NodeConfig,
+    files: Arc<CeremonyFiles>,
     genesis: Arc<Genesis>,
     store: Store,
     client: &Client,
     urls: &[String],
 ) -> Result<SyncSummary> {
-    let Store { writer, reader, .. } = store;
+    let (Store { writer, reader, .. }, config) = (store, &files.config);
     let execution = match config.application.as_ref().filter(|_| !reader.is_archive()) {
         Some(application) => restore_application(&application.load_options(&genesis)?, client).await?,
         None => None,
     };
     // The tip is read after the slow restoration, since the endpoints prune meanwhile.
-    let (tip, client) = &find_saved_tip(client, urls).await?;
-    let tip_height = tip.get_height();
-    let copier = BlockCopier::prepare(&genesis, client.get_endpoints(), writer, &reader, tip_height).await?;
+    let (tip, client, lowest_height) = &find_saved_tip(client, urls).await?;
+    let (endpoints, saved_height) = (client.get_endpoints(), tip.get_height());
+    let mut copier = BlockCopier::prepare(&genesis, endpoints, writer, &reader, saved_height).await?;
     let (info, epoch_first_height) = copier.get_tip_epoch();
-    let files =
-        Arc::new(CeremonyFiles { config: config.clone(), vote_key: None, secrets: Default::default() });
+    let (archives, has_keys) = (connect_archives(config)?, files.vote_key.is_some());
+    let (archives, needs_confirmation) = (archives.as_ref(), has_keys || archives.is_some());
+    let is_plausible = async |height: Height| {
+        height >= epoch_first_height
+            && (height <= saved_height + 1
+                || client.get_finality(height.0 - 1, Level::Preliminary).await.is_ok())
+    };
+    let checkpoint = match archives.or((!has_keys).then_some(endpoints)) {
+        Some(sources) => fetch_agreed_checkpoint(sources, (&genesis.chain_id, &info), is_plausible).await,
+        None => Err(anyhow!("the configuration lists no `archives`")),
+    };
+    // Without a checkpoint, the node evaluates the whole epoch.
+    let (checkpoint, checkpoint_error) = match checkpoint {
+        Ok(checkpoint) => (checkpoint, None),
+        Err(error) => (Checkpoint::new(info.epoch, epoch_first_height), Some(error)),
+    };
+    let describe_limit = |limit, first_height| describe_limit(limit, first_height, checkpoint_error.as_ref());
 
-    let retain_blocks = info.retain_blocks.filter(|_| !reader.is_archive());
-    let mut first_height = retain_blocks.map_or(Height(1), |count| tip_height.saturating_sub(count) + 1);
-    if config.application.is_some() {
-        // Only its parent shows that a block is the first with its `app_height`.
-        let parent_height = execution.as_ref().map_or(0, |execution| execution.height - 1);
-        let (needed_height, earliest_height) = (Height(parent_height.max(1)), reader.get_earliest_height());
-        ensure!(
-            needed_height >= earliest_height,
-            "the application needs the blocks from height {needed_height} on, but those below height {earliest_height} are \
-             pruned here. Delete its state, and name an endpoint with a newer snapshot"
-        );
-        first_height = first_height.min(needed_height);
-    }
-    let mut checkpoint = None;
-    if first_height > epoch_first_height.max(reader.get_tip_height() + 1) {
-        let (endpoints, chain) = (client.get_endpoints(), (&genesis.chain_id, &*info));
-        let fetch = async |index| {
-            fetch_checkpoint(endpoints, index, chain, epoch_first_height..=tip_height + MAX_CHECKPOINT_LEAD)
-                .await
+    // An earlier run may have skipped blocks against the rules, and stored a false checkpoint.
+    if needs_confirmation && !is_gap_confirmed(&config.data_dir, &reader) {
+        let (height, kind, cause) = match find_unarchived_height(archives, &genesis).await {
+            Ok(height) if height <= checkpoint.next_height => (height, PruningLimit::Archives, None),
+            Ok(_) => (checkpoint.next_height, PruningLimit::Ceremony, None),
+            Err(cause) => (Height(1), PruningLimit::Archives, Some(cause)),
         };
-        // Without one, the node evaluates the whole epoch.
-        first_height = match fetch_from_any(endpoints, fetch).await {
-            Ok(fetched) => first_height.min(checkpoint.insert(fetched).next_height),
-            Err(error) => {
-                tracing::warn!(
-                    "no endpoint has a checkpoint, so all blocks of epoch {} are copied: {error:#}",
-                    info.epoch
-                );
-                epoch_first_height
-            }
-        };
+        if height < reader.get_earliest_height() {
+            let reason = describe_limit(Limit { kind, cause }, height);
+            tracing::warn!("{reason}");
+            copier.restore_pruned_blocks(height).await.context(reason)?;
+        }
+        files.write_checkpoint(&checkpoint)?;
     }
-    first_height = find_index_start(&genesis, client, first_height, tip).await?;
-    check_archived(config, &genesis, &reader, first_height).await?;
-    checkpoint.map_or(Ok(()), |checkpoint| files.write_checkpoint(&checkpoint))?;
-    copier.copy_blocks(first_height).await?;
+    if needs_confirmation {
+        record_confirmed_gap(&config.data_dir)?;
+    }
+
+    // Only its parent shows that a block is the first with its `app_height`.
+    let parent_height = execution.as_ref().map_or(0, |execution| execution.height - 1);
+    let application_height =
+        config.application.as_ref().map_or(Height::MAX, |_| Height(parent_height.max(1)));
+    ensure!(
+        application_height >= reader.get_earliest_height(),
+        "the application needs the blocks from height {application_height} on, but those below height {} are \
+         pruned here. Delete its state, and name an endpoint with a newer snapshot",
+        reader.get_earliest_height()
+    );
+
+    let mut rules = Rules {
+        genesis: &genesis,
+        reader: &reader,
+        archives,
+        has_keys,
+        retain_blocks: info.retain_blocks,
+        saved_height,
+    };
+    if rules.is_exempt_from_archives() {
+        rules.retain_blocks =
+            info.retain_blocks.map(|count| limit_to_offered(count, *lowest_height, saved_height));
+    }
+    let fetch_slot = async |height: Height| {
+        anyhow::Ok(client.get_finality(height.0, Level::Full).await?.value.header.slot)
+    };
+    // The search takes a block that no endpoint has as old, so its result is checked.
+    let guess_slot = async |height| Ok(fetch_slot(height).await.unwrap_or(0));
+    let next_height = reader.get_tip_height() + 1;
+    let [ceremony_bound, application_bound] =
+        [checkpoint.next_height, application_height].map(|height| std::future::ready(Ok(height)));
+    let (first_height, limit) = rules
+        .find_first_retained_height(next_height..=saved_height, guess_slot, ceremony_bound, application_bound)
+        .await;
+    let reason = limit.map(|limit| describe_limit(limit, first_height));
+    reason.iter().for_each(|reason| tracing::warn!("{reason}"));
+
+    let copy = async {
+        if first_height > next_height {
+            ensure!(
+                fetch_slot(first_height).await? + TransactionIndex::get_slot_count(&genesis) <= tip.slot,
+                "the endpoints have pruned blocks below height {first_height} whose transactions may not have expired"
+            );
+        }
+        if first_height > next_height.max(epoch_first_height) {
+            files.write_checkpoint(&checkpoint)?;
+        }
+        copier.copy_blocks(first_height).await
+    };
+    copy.await.map_err(|error| reason.into_iter().fold(error, anyhow::Error::context))?;
     if reader.get_earliest_height() > Height(1) {
-        CeremonyKeeper::new(reader.clone(), genesis, files, None)
-            .find_first_needed_height(Some(client.get_endpoints()))
+        CeremonyKeeper::new(reader.clone(), genesis.clone(), files.clone(), None)
+            .find_first_needed_height(Some(endpoints), archives)
             .await?;
     }
     Ok(SyncSummary {
@@ -138,48 +192,26 @@ async fn run_sync(
     })
 }
 
-/// Returns the highest height up to `max_height` from which the transaction index at `tip` is complete.
-async fn find_index_start(
-    genesis: &Genesis,
-    client: &Client,
-    max_height: Height,
-    tip: &Header,
-) -> Result<Height> {
-    let fetch_slot = async |height: Height| {
-        anyhow::Ok(client.get_finality(height.0, Level::Full).await?.value.header.slot)
-    };
-    // The search takes a block that no endpoint has as old, so its result is checked.
-    let guess_slot = async |height| Ok(fetch_slot(height).await.unwrap_or(0));
-    let height =
-        limit_to_index_horizon(genesis, Height(1)..=max_height, tip.get_height(), guess_slot).await?;
-    let is_old = height == Height(1)
-        || fetch_slot(height).await? + TransactionIndex::get_slot_count(genesis) <= tip.slot;
-    ensure!(
-        is_old,
-        "the endpoints have pruned blocks below height {height} whose transactions may not have expired"
-    );
-    Ok(height)
+/// Lowers `block_count` if the endpoints have pruned some of those blocks, as for a while after `retain_blocks` is raised.
+fn limit_to_offered(block_count: u64, lowest_height: Height, saved_height: Height) -> u64 {
+    let offered_count = (saved_height.0 + 1).saturating_sub(lowest_height.0);
+    if lowest_height > Height(1) && offered_count < block_count {
+        offered_count - offered_count / (SLACK_DIVISOR + 1)
+    } else {
+        block_count
+    }
 }
 
-/// A gap before `first_height` prunes the stored blocks, which may be their last copy.
-async fn check_archived(
-    config: &NodeConfig,
-    genesis: &Genesis,
-    reader: &Reader,
-    first_height: Height,
-) -> Result<()> {
-    let stored_height = reader.get_tip_height();
-    if stored_height == Height::ZERO || first_height <= stored_height + 1 {
-        return Ok(());
-    }
-    let context = format!("the blocks up to height {stored_height} would be pruned");
-    let archives = connect_archives(config)?
-        .with_context(|| format!("{context}, but the configuration lists no `archives`"))?;
-    let archived_height =
-        find_archived_height(&archives, &genesis.chain_id).await.context(context.clone())?;
-    ensure!(
-        archived_height >= stored_height,
-        "{context}, but the archives hold only those up to height {archived_height}"
-    );
-    Ok(())
+/// Says why more than the retention is copied.
+fn describe_limit(limit: Limit, first_height: Height, checkpoint_error: Option<&anyhow::Error>) -> String {
+    let cause = match (limit.cause, limit.kind, checkpoint_error) {
+        (Some(cause), ..) => format!("{cause:#}"),
+        (_, PruningLimit::Archives, _) => "the archives lack them".into(),
+        (_, PruningLimit::Application, _) => "the application has no later snapshot".into(),
+        (_, PruningLimit::Ceremony, Some(error)) => {
+            format!("there is no checkpoint of their epoch: {error:#}")
+        }
+        (_, PruningLimit::Ceremony, None) => "the checkpoint of their epoch is not later".into(),
+    };
+    format!("the node needs the blocks from height {first_height} on: {cause}")
 }

@@ -1,18 +1,28 @@
 //! Finds a snapshot that the application accepts.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tiercert_application::{Options, RestoreError, Restorer};
-use tiercert_client::Client;
+use tiercert_client::{Client, Endpoints, Failure};
 use tiercert_types::{ExecutionProof, Level, SnapshotInfo};
+use tokio::time::{Instant, sleep, timeout};
 
 /// CometBFT also considers only this many of each peer.
 const MAX_SNAPSHOTS_PER_ENDPOINT: usize = 10;
+/// The time for one chunk in each round. So a slow endpoint is used only after the others have failed.
+const CHUNK_TIMEOUTS: [Duration; 3] = [Duration::from_secs(3), Duration::from_secs(12), Duration::MAX];
+const MAX_LIST_TIMEOUT: Duration = Duration::from_secs(40);
+/// A refused request for a chunk is repeated at this interval, for this long.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_PERIOD: Duration = Duration::from_secs(20);
 
-/// Returns the certified state that the application then has, or `None` if it stays empty.
+/// A snapshot, and the index of an endpoint that offers it.
+type Candidate = (SnapshotInfo, usize);
+
+/// Returns the certified state that the application then has, or `None` if it has received no chunk.
 pub async fn restore_application(options: &Options, client: &Client) -> Result<Option<ExecutionProof>> {
-    let (mut restorer, endpoints) = (Restorer::connect(options).await?, client.get_endpoints());
+    let mut restorer = Restorer::connect(options).await?;
     let (app_height, app_hash) = restorer.get_state().await?;
     if app_height > 0 {
         let advice = "Delete the application's state to restore a snapshot";
@@ -25,44 +35,112 @@ pub async fn restore_application(options: &Options, client: &Client) -> Result<O
         );
         return Ok(Some(execution.value));
     }
-    for (snapshot, index) in list_candidates(client).await {
-        let (source, app_height) = (endpoints.get_url(index), snapshot.app_height);
-        let fetch_chunk = async |chunk_index| {
-            let chunk = endpoints.fetch_snapshot_chunk(index, &snapshot, chunk_index).await;
-            chunk.map_err(|failure| format!("chunk {chunk_index}: {failure}"))
-        };
-        let cause = match client.get_execution(app_height, Level::Saved).await {
-            Ok(execution) => match restorer
-                .restore_snapshot(&snapshot, &execution.value.app_hash, source, fetch_chunk)
-                .await
-            {
-                Ok(()) => return Ok(Some(execution.value)),
-                Err(RestoreError::Rejected(cause)) => cause,
-                Err(error) => return Err(error.into()),
-            },
-            Err(error) => error.to_string(),
-        };
-        tracing::warn!("the snapshot of app_height {app_height} from {source} is unusable: {cause}");
+    let (endpoints, mut rejected, mut last_failure) = (client.get_endpoints(), Vec::new(), None);
+    for chunk_timeout in CHUNK_TIMEOUTS {
+        // The endpoints replace their snapshots meanwhile.
+        let (candidates, mut failed_indices) =
+            list_candidates(endpoints, chunk_timeout.min(MAX_LIST_TIMEOUT)).await;
+        let mut lacks_proof = false;
+        for candidate @ (snapshot, index) in &candidates {
+            if failed_indices.contains(index) || rejected.contains(candidate) {
+                continue;
+            }
+            let (source, app_height) = (endpoints.get_url(*index), snapshot.app_height);
+            let description = format!("the snapshot of app_height {app_height} from {source} is unusable");
+            let execution = match client.get_execution(app_height, Level::Saved).await {
+                Ok(execution) => execution.value,
+                Err(error) => {
+                    tracing::warn!("{description}: {error}");
+                    lacks_proof = true;
+                    continue;
+                }
+            };
+            let mut is_accepted = false;
+            let fetch_chunk = async |chunk_index| {
+                is_accepted = true;
+                let chunk = timeout(chunk_timeout, fetch_chunk(endpoints, candidate, chunk_index)).await;
+                chunk
+                    .unwrap_or(Err(Failure::Timeout))
+                    .map_err(|failure| format!("chunk {chunk_index}: {failure}"))
+            };
+            let Err(error) =
+                restorer.restore_snapshot(snapshot, &execution.app_hash, source, fetch_chunk).await
+            else {
+                return Ok(Some(execution));
+            };
+            tracing::warn!("{description}: {error}");
+            match error {
+                RestoreError::Failed(_) => return Err(error).context(description),
+                RestoreError::Unavailable(_) => {}
+                RestoreError::Rejected(_) => rejected.push(candidate.clone()),
+                RestoreError::Disconnected(_) => {
+                    rejected.push(candidate.clone());
+                    drop(restorer);
+                    restorer = Restorer::connect(options).await.context(description.clone())?;
+                }
+            }
+            if is_accepted {
+                failed_indices.insert(*index);
+                last_failure = Some(format!("{description}: {error}"));
+            }
+        }
+        if failed_indices.is_empty() && !lacks_proof {
+            break;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    if let Some(failure) = last_failure {
+        // ABCI has no call that discards a part of a snapshot, other than the next offer.
+        bail!(
+            "{failure}. No other one is usable. Delete the application's state, which may hold a part of it, and repeat the command"
+        );
     }
     tracing::warn!("no endpoint has a usable snapshot, so the application needs every block");
     Ok(None)
 }
 
-/// Returns each snapshot with the index of its endpoint, the newest first.
-async fn list_candidates(client: &Client) -> Vec<(SnapshotInfo, usize)> {
-    let (endpoints, mut candidates) = (client.get_endpoints(), Vec::new());
-    let lists =
-        futures::future::join_all((0..endpoints.get_count()).map(|index| endpoints.list_snapshots(index)))
-            .await;
+async fn fetch_chunk(
+    endpoints: &Endpoints,
+    (snapshot, index): &Candidate,
+    chunk_index: u32,
+) -> Result<Vec<u8>, Failure> {
+    let deadline = Instant::now() + RETRY_PERIOD;
+    loop {
+        match endpoints.fetch_snapshot_chunk(*index, snapshot, chunk_index).await {
+            Ok(chunk) if chunk.is_empty() => {
+                return Err(Failure::Invalid("the endpoint has deleted it".into()));
+            }
+            Err(Failure::Refused { .. } | Failure::Connection(_)) if Instant::now() < deadline => {
+                sleep(RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Also returns the indices of the endpoints that have not answered.
+///
+/// An application may have to hold a whole snapshot before it can verify it. So those that several endpoints offer come
+/// first, whose size no single one chooses, and among equals the newest.
+async fn list_candidates(endpoints: &Endpoints, list_timeout: Duration) -> (Vec<Candidate>, BTreeSet<usize>) {
+    let (mut candidates, mut failed_indices) = (Vec::<Candidate>::new(), BTreeSet::new());
+    let requests =
+        (0..endpoints.get_count()).map(|index| timeout(list_timeout, endpoints.list_snapshots(index)));
+    let lists = futures::future::join_all(requests).await;
     for (index, list) in lists.into_iter().enumerate() {
-        let mut snapshots = list.unwrap_or_else(|failure| {
+        let mut snapshots = list.unwrap_or(Err(Failure::Timeout)).unwrap_or_else(|failure| {
             tracing::warn!("{} lists no snapshots: {failure}", endpoints.get_url(index));
+            failed_indices.insert(index);
             Vec::new()
         });
         snapshots.sort_by_key(|snapshot| Reverse(snapshot.app_height));
         candidates
             .extend(snapshots.into_iter().take(MAX_SNAPSHOTS_PER_ENDPOINT).map(|snapshot| (snapshot, index)));
     }
-    candidates.sort_by_key(|(snapshot, _)| Reverse(snapshot.app_height));
-    candidates
+    let offers = candidates.clone();
+    candidates.sort_by_cached_key(|(snapshot, index)| {
+        let is_shared = offers.iter().any(|(other, other_index)| other == snapshot && other_index != index);
+        Reverse((is_shared, snapshot.app_height))
+    });
+    (candidates, failed_indices)
 }

@@ -3,10 +3,14 @@
 //! A node keeps the blocks of its transaction index, about three minutes. So each chain starts with clocks that are
 //! behind, and its blocks become old when the nodes restart with the true time.
 
+mod sources;
+mod unarchived;
+
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
+    sync::Arc,
     thread,
     time::SystemTime,
 };
@@ -36,25 +40,38 @@ fn get_lagging_time_ms() -> u64 {
 fn serve_false_answers(
     source_url: String,
     prefix: &'static str,
-    falsify: impl Fn(&mut Vec<u8>) + Send + 'static,
+    falsify: impl Fn(&mut Vec<u8>) + Send + Sync + 'static,
+) -> String {
+    serve_answers(source_url, move |path, body| {
+        if path.starts_with(prefix) {
+            falsify(body);
+        }
+        200
+    })
+}
+
+/// Returns the URL of a proxy of `source_url`. `edit` gets the path and the body of each answer, and returns its status.
+fn serve_answers(
+    source_url: String,
+    edit: impl Fn(&str, &mut Vec<u8>) -> u16 + Send + Sync + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay_answer = Arc::new(move |mut connection: TcpStream| {
+        let lines = Vec::from_iter(
+            BufReader::new(&connection).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
+        );
+        let path = lines.first()?.split(' ').nth(1)?;
+        let mut body = fetch_bytes(&format!("{source_url}{path}"))?;
+        let status = edit(path, &mut body);
+        let head =
+            format!("HTTP/1.1 {status} \r\ncontent-length: {}\r\nconnection: close\r\n\r\n", body.len());
+        connection.write_all(&[head.as_bytes(), &body].concat()).ok()
+    });
     thread::spawn(move || {
-        for mut connection in listener.incoming().flatten() {
-            let lines = Vec::from_iter(
-                BufReader::new(&connection).lines().map_while(Result::ok).take_while(|line| !line.is_empty()),
-            );
-            let path = lines.first().and_then(|line| line.split(' ').nth(1));
-            let Some(mut body) = path.and_then(|path| fetch_bytes(&format!("{source_url}{path}"))) else {
-                continue;
-            };
-            if path.is_some_and(|path| path.starts_with(prefix)) {
-                falsify(&mut body);
-            }
-            let head =
-                format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\nconnection: close\r\n\r\n", body.len());
-            let _ = connection.write_all(&[head.as_bytes(), &body].concat());
+        for connection in listener.incoming().flatten() {
+            let relay_answer = relay_answer.clone();
+            thread::spawn(move || relay_answer(connection));
         }
     });
     url
@@ -246,9 +263,12 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
     chain.workspace.run("verify proof.json --genesis genesis.json --level saved");
     assert_eq!(fetch_json(&format!("{}/v1/epochs/1", chain.get_url(0))), epoch);
 
-    // Only validator 1, which prunes, supplies the ceremony, and the chain is halted.
-    chain.kill_nodes(&[0, 2, ARCHIVE]);
+    // Only validator 1, which prunes, supplies the ceremony of epoch 0, and the chain is halted.
+    chain.kill_nodes(&[0, 2]);
     fs::remove_dir_all(chain.get_path(2, "data")).unwrap();
+    let archive_url = chain.get_url(ARCHIVE);
+    let archive_proxy = serve_false_answers(archive_url.clone(), "/v1/replication/checkpoints/0", Vec::clear);
+    chain.edit_file(2, "config.toml", |text| text.replace(&archive_url, &archive_proxy));
     let false_source = serve_false_answers(chain.get_url(1), "/v1/replication/checkpoints/0", move |bytes| {
         let mut checkpoint: Checkpoint = borsh::from_slice(bytes).unwrap();
         checkpoint.next_height.0 = first_height - 1;
@@ -258,6 +278,8 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
     chain.workspace.spawn(&command).assert_exit(1, "does not lead to the next epoch");
     let summary = chain.sync_state(2, 1);
     assert!(summary["epoch"] == 3 && summary["earliest_height"].as_u64() > Some(first_height), "{summary}");
+    chain.edit_file(2, "config.toml", |text| text.replace(&archive_proxy, &archive_url));
+    chain.kill_nodes(&[ARCHIVE]);
     chain.spawn_nodes(&[0, 2]);
     chain.wait_for_members();
     chain.assert_share_is_used(2);
@@ -294,14 +316,14 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     chain.kill_nodes(&[3]);
     // A node prunes nothing above its checkpoint of the ceremony, which it stores every 256 blocks.
     let height = absent_height + 60;
-    for node in [0, 1, 2] {
+    for node in [0, 1, 2, ARCHIVE] {
         let url = format!("{}/v1/replication/checkpoints/2", chain.get_url(node));
         wait_for("a checkpoint", || {
             let bytes = fetch_bytes(&url)?;
             (borsh::from_slice::<Checkpoint>(&bytes).unwrap().next_height.0 > height).then_some(())
         });
-        chain.list_archive(node, ARCHIVE);
     }
+    (0..3).for_each(|node| chain.list_archive(node, ARCHIVE));
     chain.correct_clocks(&[0, 1, 2, ARCHIVE]);
     (0..3).for_each(|node| _ = chain.wait_for_earliest_height(node, height - 1));
     let (code, body) = send_request(&format!("{}/v1/executions/1", chain.get_url(0)), None);
@@ -324,6 +346,7 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     let upstreams = [1, ARCHIVE].map(|node| chain.get_url(node)).join(" ");
     chain.initialize_node(4, &format!("--application-genesis app.json --upstream {upstreams}"));
     chain.set_application_command(4, &command);
+    chain.list_archive(4, ARCHIVE);
     let false_source =
         serve_false_answers(chain.get_url(0), "/v1/snapshots/", |chunk| *chunk.last_mut().unwrap() ^= 1);
     let mut sync =
@@ -338,6 +361,8 @@ fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead()
     let execution: Value = serde_json::from_slice(&wait_for("the execution", || fetch_bytes(&url))).unwrap();
     assert!((2..execution["height"].as_u64().unwrap()).contains(&earliest_height), "{summary} {execution}");
     assert!(app_height > 0 && app_height % 20 == 0, "{summary}");
+    // It must not prune the results that it fetches.
+    chain.edit_file(4, "config.toml", |text| text.replacen("archives =", "# archives =", 1));
     chain.spawn_nodes(&[4]);
     chain.wait_until_ready(4, Role::Follower);
     // The joiner has never executed the block that created the account.

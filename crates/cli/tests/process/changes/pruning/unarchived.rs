@@ -1,0 +1,182 @@
+//! A saved block always has a copy, whatever the archives lack and whatever an endpoint claims.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use serde_json::json;
+use tiercert_dkg::Checkpoint;
+use tiercert_types::{Epoch, Hash, Height};
+
+use super::{ARCHIVE, CLOCK_FAULT, Chain, VALIDATORS, fetch_bytes, get_lagging_time_ms, serve_false_answers};
+use crate::changes::list_files;
+use crate::support::{send_request, wait_for, wait_for_status};
+
+const FOLLOWER: usize = 5;
+const OPTIONS: &str = "--block-interval-ms 50 --retain-blocks 5";
+
+impl Chain {
+    /// Returns the height of a checkpoint of epoch 0 that `node` has stored above `min_height`.
+    fn wait_for_checkpoint(&self, node: usize, min_height: u64) -> u64 {
+        let url = format!("{}/v1/replication/checkpoints/0", self.get_url(node));
+        wait_for("a checkpoint", || {
+            let height = borsh::from_slice::<Checkpoint>(&fetch_bytes(&url)?).unwrap().next_height.0;
+            (height > min_height).then_some(height)
+        })
+    }
+
+    /// Returns once the blocks so far are older than every rule but that of the archives requires.
+    fn age_blocks(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| _ = self.wait_for_checkpoint(node, 20));
+        self.correct_clocks(nodes);
+        self.wait_for_members();
+        let height = wait_for_status(&self.get_url(0), |_| true).preliminary_height + 10;
+        nodes.iter().for_each(|&node| {
+            _ = wait_for_status(&self.get_url(node), |status| status.saved_height > height)
+        });
+    }
+
+    fn erase_data(&mut self, node: usize) {
+        self.kill_nodes(&[node]);
+        fs::remove_dir_all(self.get_path(node, "data")).unwrap();
+    }
+
+    /// Stores `checkpoint` as `sync-state` of release 0.5.0 did for a lying endpoint.
+    fn write_checkpoint(&self, node: usize, checkpoint: &Checkpoint) {
+        let chain_id = wait_for_status(&self.get_url(0), |_| true).chain_id.unwrap();
+        let (name, content) = ("ceremony-0.checkpoint", borsh::to_vec(checkpoint).unwrap());
+        let checksum = Hash::compute(&[&chain_id.0, name.as_bytes(), &content]);
+        fs::write(self.get_path(node, &format!("data/{name}")), [&checksum.0, &content[..]].concat())
+            .unwrap();
+    }
+}
+
+#[test]
+fn validator_neither_skips_nor_votes_without_blocks_that_no_archive_holds() {
+    let mut chain = Chain::new();
+    chain.start_in_past(OPTIONS, None);
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > 2);
+    chain.kill_nodes(&[ARCHIVE]);
+    let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height + 20;
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_checkpoint(node, height));
+    chain.age_blocks(&VALIDATORS);
+
+    // The archive is not listed, and then down.
+    chain.erase_data(3);
+    assert_eq!(chain.sync_state(3, 0)["earliest_height"], 1);
+    chain.list_archive(3, ARCHIVE);
+    fs::remove_dir_all(chain.get_path(3, "data")).unwrap();
+    assert_eq!(chain.sync_state(3, 0)["earliest_height"], 1);
+
+    // Without an upstream, it stays behind.
+    let config_text =
+        fs::read_to_string(chain.get_path(ARCHIVE, "config.toml")).unwrap().replace(CLOCK_FAULT, "");
+    let stopped_url = chain.get_url(7);
+    let replace_url = |text: String, node| text.replace(&chain.get_url(node), &stopped_url);
+    chain
+        .edit_file(ARCHIVE, "config.toml", |_| VALIDATORS.into_iter().fold(config_text.clone(), replace_url));
+    chain.spawn_nodes(&[ARCHIVE]);
+    let archived_height = wait_for_status(&chain.get_url(ARCHIVE), |_| true).archived_height;
+    fs::remove_dir_all(chain.get_path(3, "data")).unwrap();
+    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() <= Some(archived_height + 1));
+
+    // A follower without keys skips those blocks, as a validator of release 0.5.0 did. A validator takes its directory.
+    chain.initialize_node(FOLLOWER, &format!("--upstream {}", chain.get_url(0)));
+    let summary = chain.sync_state(FOLLOWER, 0);
+    assert!(summary["earliest_height"].as_u64() > Some(archived_height + 1), "{summary}");
+    // Without `archives`, a repetition continues the copy, however far the chain has grown.
+    wait_for_status(&chain.get_url(0), |status| Some(status.saved_height - 10) > summary["height"].as_u64());
+    assert_eq!(chain.sync_state(FOLLOWER, 0)["earliest_height"], summary["earliest_height"]);
+    chain.run_program("rm -r node-3/data");
+    chain.run_program(&format!("mv node-{FOLLOWER}/data node-3/data"));
+    chain.spawn_nodes(&[3]);
+    wait_for("the warning", || {
+        chain.read_log(3).contains("the archives lack those from height").then_some(())
+    });
+    chain.wait_for_metric(3, "tiercert_damaged_files", 1.0);
+
+    chain.kill_nodes(&[3]);
+    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() <= Some(archived_height + 1));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_metric(3, "tiercert_damaged_files", 0.0);
+    assert!(fetch_bytes(&format!("{}/v1/blocks/{}", chain.get_url(3), archived_height + 1)).is_some());
+}
+
+#[test]
+fn false_checkpoint_is_not_stored_and_a_stored_one_costs_no_share() {
+    let mut chain = Chain::new();
+    chain.start_in_past(OPTIONS, None);
+    chain.age_blocks(&[0, 1, 2, 3, ARCHIVE]);
+    chain.erase_data(3);
+    chain.list_archive(3, ARCHIVE);
+    let raise_height = |bytes: &mut Vec<u8>| {
+        let mut checkpoint: Checkpoint = borsh::from_slice(bytes).unwrap();
+        checkpoint.next_height += 1000;
+        *bytes = borsh::to_vec(&checkpoint).unwrap();
+    };
+    let false_source = serve_false_answers(chain.get_url(0), "/v1/replication/checkpoints/0", raise_height);
+    chain.initialize_node(FOLLOWER, &format!("--upstream {false_source}"));
+    for node in [3, FOLLOWER] {
+        chain
+            .workspace
+            .run(&format!("sync-state --config node-{node}/config.toml --endpoint {false_source}"));
+        chain.spawn_nodes(&[node]);
+        let height = chain.wait_for_checkpoint(node, 0);
+        assert!(height < wait_for_status(&chain.get_url(0), |_| true).preliminary_height + 100, "{height}");
+    }
+    assert!(chain.wait_for_earliest_height(3, 0) > 1);
+
+    wait_for_status(&chain.get_url(3), |status| status.voting);
+    chain.kill_nodes(&[3]);
+    chain.write_checkpoint(3, &Checkpoint::new(Epoch::ZERO, Height(100_000)));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.change_members(&VALIDATORS, "--refresh-shares --set min_attestations=3");
+    wait_for("the share", || (!list_files(&chain, 3, "share").is_empty()).then_some(()));
+    chain.kill_nodes(&[3]);
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.assert_share_is_used(3);
+}
+
+#[test]
+fn nodes_keep_a_block_whose_damage_the_archive_has_not_noticed() {
+    let (mut chain, payload) = (Chain::new(), b"a payment that only the archive will keep");
+    chain.start_in_past(OPTIONS, None);
+    // The scrub of the archive's start ends meanwhile.
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > 100);
+    let payment =
+        json!({"payload": const_hex::encode(payload), "expires_at_ms": get_lagging_time_ms() + 60_000});
+    let url = format!("{}/v1/transactions?wait=saved", chain.get_url(0));
+    let proof =
+        wait_for("a proof", || Some(send_request(&url, Some(&payment))).filter(|(code, _)| *code == 200)).1;
+    let height = proof["finality"]["header"]["height"].as_u64().unwrap();
+    for node in VALIDATORS {
+        chain.wait_for_checkpoint(node, height + 20);
+        chain.list_archive(node, ARCHIVE);
+    }
+    for entry in fs::read_dir(chain.get_path(ARCHIVE, "data")).unwrap() {
+        let path = entry.unwrap().path();
+        let bytes = fs::read(&path).unwrap_or_default();
+        for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(payload)) {
+            fs::File::options().write(true).open(&path).unwrap().write_all_at(b"b", offset as u64).unwrap();
+        }
+    }
+    chain.correct_clocks(&VALIDATORS);
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, height + 1));
+    wait_for("the repair", || fetch_bytes(&format!("{}/v1/blocks/{height}", chain.get_url(ARCHIVE))));
+}
+
+#[test]
+fn archive_from_sync_state_supplies_the_ceremony_of_the_present_shares() {
+    let mut chain = Chain::new();
+    chain.start_in_past(OPTIONS, None);
+    chain.change_members(&VALIDATORS, "--refresh-shares");
+    let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height;
+    wait_for_status(&chain.get_url(0), |status| status.saved_height > height);
+    chain.erase_data(ARCHIVE);
+    chain.sync_state(ARCHIVE, 0);
+    chain.spawn_nodes(&[ARCHIVE]);
+    let url = format!("{}/v1/replication/checkpoints/0", chain.get_url(ARCHIVE));
+    wait_for("the checkpoint", || {
+        borsh::from_slice::<Checkpoint>(&fetch_bytes(&url)?).unwrap().has_started_change().then_some(())
+    });
+}

@@ -1,0 +1,73 @@
+//! Confirms that the *gap*, the heights below a log's earliest one, follows the rules.
+//!
+//! It need not: a follower without keys may skip blocks that no archive holds and take its checkpoint from any endpoint,
+//! a validator may start on its directory, and `sync-state` of release 0.5.0 did both on validators. A file records that
+//! the gap is confirmed, so that a later outage of the archives stops no store vote.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tiercert_client::Endpoints;
+use tiercert_config::replace_public_file;
+use tiercert_storage::Reader;
+use tiercert_types::{Genesis, Height};
+
+use super::{
+    archives::find_archived_height,
+    checkpoints::{fetch_agreed_checkpoint, merge_checkpoints},
+};
+use crate::ceremony::{CeremonyFiles, read_epoch};
+
+/// It is empty. From its creation on, only the rules widen the gap.
+const FILE_NAME: &str = "gap.confirmed";
+
+pub fn is_gap_confirmed(directory: &Path, reader: &Reader) -> bool {
+    reader.get_earliest_height() == Height(1) || directory.join(FILE_NAME).exists()
+}
+
+pub fn record_confirmed_gap(directory: &Path) -> Result<()> {
+    let path = directory.join(FILE_NAME);
+    if path.exists() { Ok(()) } else { Ok(replace_public_file(&path, &[])?) }
+}
+
+/// Returns the first height that `archives` lack.
+pub async fn find_unarchived_height(archives: Option<&Endpoints>, genesis: &Genesis) -> Result<Height> {
+    let archived_height = find_archived_height(archives, &genesis.chain_id, Height(1)..=Height::ZERO).await?;
+    Ok(archived_height.min(Height::MAX - 1) + 1)
+}
+
+/// Fails unless the gap is confirmed, or `archives` confirm it now.
+pub async fn confirm_gap(
+    genesis: &Genesis,
+    reader: &Reader,
+    files: &CeremonyFiles,
+    archives: Option<&Endpoints>,
+) -> Result<()> {
+    let (directory, earliest_height) = (&files.config.data_dir, reader.get_earliest_height());
+    if is_gap_confirmed(directory, reader) {
+        return Ok(());
+    }
+    let check = async {
+        let unarchived_height = find_unarchived_height(archives, genesis).await?;
+        ensure!(
+            unarchived_height >= earliest_height,
+            "the archives lack those from height {unarchived_height} on"
+        );
+        let (info, first_height) = read_epoch(genesis, reader, reader.get_epoch())?;
+        if let Some(archives) = archives.filter(|_| first_height < earliest_height) {
+            let heights = first_height..=reader.get_tip_height() + 1;
+            let is_plausible = async |height| heights.contains(&height);
+            let expected =
+                fetch_agreed_checkpoint(archives, (&genesis.chain_id, &info), is_plausible).await?;
+            let stored =
+                files.read_checkpoint(info.epoch)?.filter(|stored| heights.contains(&stored.next_height));
+            ensure!(
+                stored.and_then(|stored| merge_checkpoints(stored, expected)).is_some(),
+                "its checkpoint of epoch {} differs from that of the archives",
+                info.epoch
+            );
+        }
+        anyhow::Ok(())
+    };
+    check.await.with_context(|| format!("this node has no blocks below height {earliest_height}"))
+}
