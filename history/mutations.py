@@ -269,6 +269,70 @@ def lose_accepted_batches(record: Record) -> None:
     edit_transactions(record, remove_lost)
 
 
+def build_finality_condition(record: Record) -> Callable[[Exchange], bool]:
+    """Returns whether a batch was sent only once, and its last transaction is final."""
+    positions = Analysis(record).positions
+    return lambda item: "sender" not in item.parameters and item.body[-1].get("id") in positions
+
+
+@expect_violation("check_refusals")
+def refuse_final_batch(record: Record) -> None:
+    edit_exchange(record, "batch", build_finality_condition(record), **create_error(503, "syncing"))
+
+
+@expect_violation("check_refusals")
+def refuse_final_entry_on_follower(record: Record) -> None:
+    is_final = build_finality_condition(record)
+    batch = edit_exchange(record, "batch", lambda item: item.node.startswith("follower") and is_final(item))
+    batch.body[-1] = create_error(429, "overloaded")["body"]
+
+
+@expect_violation("check_refusals")
+def refuse_all_submissions(record: Record) -> None:
+    for index, item in enumerate(record.exchanges):
+        if item.operation == "submit":
+            record.exchanges[index] = dataclasses.replace(item, **create_error(429, "overloaded"))
+
+
+@expect_violation("check_client_order")
+def accept_batch_first(record: Record) -> None:
+    edit_exchange(record, "batch", lambda item: "sender" in item.parameters and "id" in item.body[0], end=0)
+
+
+@expect_violation("check_drained_nodes")
+def vote_after_drain(record: Record) -> None:
+    status = edit_exchange(record, "status", lambda item: item.body["voting"])
+    record.faults.append(Fault("drained", status.node, status.start - 1, status.end + 1))
+
+
+@expect_violation("check_drained_transactions")
+def drain_before_outage_ends(record: Record) -> None:
+    analysis = Analysis(record)
+
+    def get_delay_s(batch: Exchange) -> float:
+        position = analysis.positions.get(batch.body[0].get("id"))
+        return analysis.first_times["saved"].get_time(position[0]) - batch.end if position else 0
+
+    batch = max((item for item in analysis.select_exchanges("batch") if "sender" in item.parameters), key=get_delay_s)
+    record.faults.append(Fault("drained", batch.node, batch.end + 1, batch.end + 1))
+
+
+@expect_violation("check_drained_stops")
+def halt_after_drain(record: Record) -> None:
+    start = record.exchanges[0].end + 10
+    record.exchanges = [item for item in record.exchanges if not start < item.end < start + 20]
+    record.faults = [fault for fault in record.faults if fault.start > start + 20]
+    record.faults.append(Fault("drained_stop", next(iter(record.vote_keys)), start, start + 20))
+
+
+@expect_violation("check_archived_blocks")
+def skip_unarchived_blocks(record: Record) -> None:
+    lag = next(fault for fault in record.faults if fault.kind == "lag")
+    status = edit_exchange(record, "status", lambda item: lag.start < item.end < lag.end and item.body["voting"])
+    earliest_height = status.body["saved_height"] - record.genesis["retain_blocks"]
+    record.exchanges.append(dataclasses.replace(status, body={**status.body, "earliest_height": earliest_height}))
+
+
 @expect_violation("check_retention")
 def prune_recent_blocks(record: Record) -> None:
     status = edit_ready_status(record)

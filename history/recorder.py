@@ -64,7 +64,7 @@ async def run_cluster(api: Api, signers: Signers) -> None:
             ),
         ]
         try:
-            await Schedule(api, proxy, [deceived, follower]).run_faults()
+            await Schedule(api, signers, proxy, [deceived, follower]).run_faults()
         except* (CommandError, StepError):
             print("the run ends early, after a failed step")
         for task in clients:

@@ -1,6 +1,8 @@
 """What the API promises about transactions."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from history.checks.analysis import Analysis, get_transaction_id
 from history.checks.timeline import find_impaired_nodes
@@ -14,6 +16,8 @@ INCLUSION_TIMEOUT_S = 5
 FAULT_MARGIN_S = 2
 # These end the process, and so may lose the transactions that it has accepted.
 EXIT_KINDS = frozenset({"kill", "shutdown", "power_cut", "disk_loss"})
+REFUSAL_STATUSES = (429, 503)
+REFUSAL_CODES = frozenset({"overloaded", "syncing", "no_quorum"})
 
 
 def check_block_contents(analysis: Analysis) -> Iterator[str]:
@@ -56,6 +60,35 @@ def check_false_denials(analysis: Analysis) -> Iterator[str]:
             yield f"it is final at height {position[0]}, but {exchange.body['error']['message']}: {exchange}"
 
 
+def list_refusals(exchange: Exchange) -> list[tuple[str, bool]]:
+    """Returns the id of each transaction that the request submits, and whether the response refuses it."""
+    request = exchange.parameters["request"]
+    ids = map(compute_transaction_id, request if exchange.operation == "batch" else [request])
+    if (exchange.operation, exchange.status) != ("batch", 200):
+        # A wait that ends early says that its transaction was passed on.
+        is_refused = exchange.status in REFUSAL_STATUSES and not exchange.body["error"].get("submitted")
+        return [(item, is_refused) for item in ids]
+    codes = (entry.get("error", {}).get("code") for entry in exchange.body)
+    return [(item, code in REFUSAL_CODES) for item, code in zip(ids, codes, strict=False)]
+
+
+def check_refusals(analysis: Analysis) -> Iterator[str]:
+    """A transaction does not become final if every request that sent it before was refused."""
+    refusal_indices: dict[str, int] = {}
+    unrefused_ids = set()
+    for index, exchange in enumerate(analysis.exchanges):
+        for item, is_refused in list_refusals(exchange) if exchange.operation in ("submit", "batch") else ():
+            position = analysis.positions.get(item)
+            if position and exchange.start < analysis.first_times["preliminary"].get_time(position[0]):
+                if is_refused:
+                    refusal_indices.setdefault(item, index)
+                else:
+                    unrefused_ids.add(item)
+    counts = Counter(index for item, index in refusal_indices.items() if item not in unrefused_ids)
+    for index, count in counts.most_common():
+        yield f"{count} refused transactions became final: {analysis.exchanges[index]}"
+
+
 def list_accepted_ids(batch: Exchange) -> list[str]:
     return [item["id"] for item in batch.body if "id" in item]
 
@@ -69,6 +102,20 @@ def check_batch_order(analysis: Analysis) -> Iterator[str]:
         positions = [analysis.positions[item] for item in sent_ids if item in analysis.positions]
         if positions != sorted(positions):
             yield f"the positions are {positions[:20]}: {batch}"
+
+
+def check_client_order(analysis: Analysis) -> Iterator[str]:
+    """The batches that one process has accepted from one client, one after another, become final in that order."""
+    sequences: dict[tuple[str, str, int], dict[str, None]] = defaultdict(dict)
+    for batch in analysis.select_exchanges("batch"):
+        if "sender" in batch.parameters and batch.generation is not None:
+            key = (batch.parameters["sender"], batch.node, batch.generation)
+            sequences[key].update(dict.fromkeys(list_accepted_ids(batch)))
+    for (sender, node, _), ids in sequences.items():
+        positions = [analysis.positions[item] for item in ids if item in analysis.positions]
+        for earlier, later in pairwise(positions):
+            if later < earlier:
+                yield f"{node} accepted the transfer at {earlier} from {sender:.16} before that at {later}"
 
 
 def check_accepted_transactions(analysis: Analysis) -> Iterator[str]:

@@ -39,6 +39,13 @@ async def change_validators(cluster: Cluster, generator: random.Random) -> None:
     joiner_count = max(joiner_count, MIN_VALIDATOR_COUNT + leaver_count - len(cluster.validators))
     joiners = [await create_joiner(cluster) for _ in range(joiner_count)]
     roster = generator.sample(cluster.validators, len(cluster.validators) - leaver_count) + joiners
+    await run_change(cluster, generator, roster, generator.choice(MAX_TRANSACTION_RATES), *options)
+
+
+async def run_change(
+    cluster: Cluster, generator: random.Random, roster: list[Node], max_transaction_rate: int, *options: str
+) -> None:
+    """Returns once every node of `roster` votes in the next epoch."""
     epoch = max(node.status["epoch"] for node in cluster.nodes if node.status)
     change_path = cluster.scratch_directory / f"change-{epoch}.json"
     entry_paths = [cluster.get_roster_entry_path(node) for node in roster]
@@ -47,7 +54,7 @@ async def change_validators(cluster: Cluster, generator: random.Random) -> None:
         cluster.archives[0],
         *("epoch", "propose", "--roster", *entry_paths, "--out", change_path),
         *("--genesis", cluster.genesis_path, "--endpoint", endpoints),
-        *("--set", f"max_transactions_per_second={generator.choice(MAX_TRANSACTION_RATES)}", *options),
+        *("--set", f"max_transactions_per_second={max_transaction_rate}", *options),
     )
     approvers = generator.sample(cluster.validators, len(cluster.validators) - cluster.fault_bound)
     start = time.time()

@@ -63,26 +63,41 @@ async def kill_node(cluster: Cluster, node: Node, generator: random.Random) -> N
 
 
 async def terminate_node(cluster: Cluster, node: Node, generator: random.Random, kind: str = "terminate") -> None:
+    async with stop_node(cluster, node, kind):
+        await wait_for_duration(generator)
+
+
+@asynccontextmanager
+async def stop_node(cluster: Cluster, node: Node, kind: str) -> AsyncIterator[None]:
+    """Sends SIGTERM, and starts the node again afterwards."""
     start = time.time()
     with record_fault(cluster, "shutdown", node, kind):
         exit_status = await node.stop_process(SIGTERM)
     duration_s = time.time() - start
     with record_fault(cluster, kind, node):
-        await wait_for_duration(generator)
+        yield
     node.start_process()
     if exit_status != 0 or duration_s > MAX_SHUTDOWN_S:
         raise StepError(f"SIGTERM ended {node.name} with status {exit_status} after {duration_s:.1f} s")
 
 
 async def drain_node(cluster: Cluster, node: Node, generator: random.Random) -> None:
+    if await run_drain(cluster, node):
+        await terminate_node(cluster, node, generator, "drained_stop")
+
+
+async def run_drain(cluster: Cluster, node: Node, stop_delay_s: float = 0) -> bool:
+    """Returns whether `drain` has exited with 0, and then after `stop_delay_s`."""
     try:
         with record_fault(cluster, "drain_trial", node):
             await node.run_tiercert("drain", "--config", node.config_path)
     except CommandError as error:
         # Other faults may rightly fail the trial.
         cluster.record_step(f"refused drain: {error}", time.time())
-        return
-    await terminate_node(cluster, node, generator, "drained_stop")
+        return False
+    with record_fault(cluster, "drained", node):
+        await asyncio.sleep(stop_delay_s)
+    return True
 
 
 async def pause_node(cluster: Cluster, node: Node, generator: random.Random) -> None:
@@ -117,10 +132,14 @@ async def replace_disk(cluster: Cluster, node: Node, generator: random.Random) -
 
 
 async def restore_empty_disk(cluster: Cluster, node: Node) -> None:
+    await erase_disk(node)
+    await cluster.sync_state(node)
+
+
+async def erase_disk(node: Node) -> None:
     await node.disk.remount_file_system()
     for name in ("data", "application", "results"):
         shutil.rmtree(node.directory / name)
-    await cluster.sync_state(node)
 
 
 async def kill_application(cluster: Cluster, node: Node, _generator: random.Random) -> None:

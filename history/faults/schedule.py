@@ -5,15 +5,19 @@ import itertools
 import random
 import time
 from collections.abc import Awaitable
+from signal import SIGKILL
 
 from history.cluster.cluster import StepError
 from history.cluster.commands import CommandError
 from history.cluster.node import Node
+from history.faults.archives import replace_disk_behind_archive, replace_disk_without_archives
 from history.faults.changes import change_validators
-from history.faults.episodes import EPISODES, Episode, replace_disk
+from history.faults.episodes import EPISODES, Episode, record_fault, replace_disk
 from history.faults.liar import Liar
 from history.faults.outages import audit_disks, cut_all_power, force_handover, partition_validators
+from history.faults.scenarios import SCENARIOS, Scenario, wait_for_blocks
 from history.workload.api import Api
+from history.workload.wallets import Signers
 
 OUTAGES = (audit_disks, partition_validators, audit_disks, force_handover)
 # Long enough that the checks of progress and of accepted transactions apply to every node.
@@ -23,8 +27,8 @@ BLACKOUT_PROBABILITY = 0.4
 
 
 class Schedule:
-    def __init__(self, api: Api, liar: Liar, deceived_followers: list[Node]) -> None:
-        self.api, self.cluster, self.liar = api, api.cluster, liar
+    def __init__(self, api: Api, signers: Signers, liar: Liar, deceived_followers: list[Node]) -> None:
+        self.api, self.cluster, self.signers, self.liar = api, api.cluster, signers, liar
         self.deceived_names = [node.name for node in deceived_followers]
 
     async def run_step(self, name: str, action: Awaitable[None]) -> None:
@@ -44,6 +48,7 @@ class Schedule:
         async with asyncio.TaskGroup() as tasks:
             supervision = tasks.create_task(self.run_step("supervision", self.fail_on_exit()))
             await self.run_cycles()
+            await self.run_scenarios()
             supervision.cancel()
 
     async def fail_on_exit(self) -> None:
@@ -77,6 +82,26 @@ class Schedule:
             await self.wait_for_recovery()
             if time.time() > deadline:
                 return
+
+    async def run_scenarios(self) -> None:
+        """One archive is stopped meanwhile, until it lacks blocks that are older than the retention."""
+        cluster, generator = self.cluster, self.cluster.options.create_random("scenarios")
+        archive = cluster.archives[1]
+        await archive.stop_process(SIGKILL)
+        with record_fault(cluster, "kill", archive):
+            last_height = cluster.top_height + cluster.record.genesis["retain_blocks"] * 5 // 4
+            for scenario in SCENARIOS:
+                await self.run_scenario(scenario, generator)
+            while cluster.top_height < last_height:
+                await self.run_scenario(wait_for_blocks, generator)
+            await self.run_scenario(replace_disk_without_archives, generator)
+        await self.run_step("replace_disk_behind_archive", replace_disk_behind_archive(cluster, archive, generator))
+        await self.wait_for_recovery()
+
+    async def run_scenario(self, scenario: Scenario, generator: random.Random) -> None:
+        await self.run_step(scenario.__name__, scenario(self.api, self.signers, generator))
+        running_nodes = [node for node in self.cluster.nodes if node.process]
+        await self.run_step("recovery", self.cluster.wait_until_ready(running_nodes))
 
     async def run_overlapping_faults(self, generator: random.Random) -> None:
         """May stop more than f validators, but replaces at most one disk."""

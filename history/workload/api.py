@@ -28,7 +28,7 @@ PATHS = {
     "query": "/v1/query",
 }
 # `request` is the body of a POST. The others only inform the checks.
-LOCAL_PARAMETERS = ("request", "saved_finality")
+LOCAL_PARAMETERS = ("request", "saved_finality", "sender")
 READ_TIMEOUT_S = 5
 CONNECTION_ERRORS = (aiohttp.ClientError, TimeoutError)
 

@@ -1,12 +1,14 @@
 """The clients that submit transfers."""
 
 import asyncio
+import itertools
 import random
 import time
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from history.cluster.node import Node
 from history.options import Options
 from history.proofs.ledger import ACCOUNT_LAYOUT, Signer
 from history.record import LEVELS, Json
@@ -19,6 +21,12 @@ BATCH_SIZES = (1, 3, 10, 10, 30, 100)
 BATCH_LIFETIME_MS = 60_000
 # Short lifetimes race with their own expiry.
 WALLET_LIFETIMES_MS = (-200, 100, 300, 700, 1500, 4000, 15_000, 60_000, 119_000)
+ORDERED_SENDER_COUNT = 24
+RESEND_DELAY_S = 0.5
+# It outlasts an outage and the backlog after it.
+ORDERED_LIFETIME_MS = 110_000
+# The cycles may end well after duration_s, and the scenarios follow them.
+OVERTIME_S = 480
 
 
 @dataclass(frozen=True)
@@ -26,17 +34,19 @@ class Signers:
     wallets: list[Signer]
     # Each sends one batch, once. So nothing but the cluster can reorder, replace or lose its transfers.
     batch_senders: list[Signer]
+    # Each sends consecutive batches to one node, in one scenario.
+    ordered_senders: list[Signer]
 
     def get_balances(self) -> dict[str, int]:
-        return {signer.account: INITIAL_BALANCE for signer in (*self.wallets, *self.batch_senders)}
+        signers = (*self.wallets, *self.batch_senders, *self.ordered_senders)
+        return {signer.account: INITIAL_BALANCE for signer in signers}
 
 
 def create_signers(options: Options) -> Signers:
     generator = options.create_random("keys")
-    # The last procedures may end well after duration_s.
-    count = WALLET_COUNT + int((options.duration_s + 120) / BATCH_INTERVAL_S)
+    count = WALLET_COUNT + int((options.duration_s + OVERTIME_S) / BATCH_INTERVAL_S) + ORDERED_SENDER_COUNT
     signers = [Signer(Ed25519PrivateKey.from_private_bytes(generator.randbytes(32))) for _ in range(count)]
-    return Signers(signers[:WALLET_COUNT], signers[WALLET_COUNT:])
+    return Signers(signers[:WALLET_COUNT], signers[WALLET_COUNT:-ORDERED_SENDER_COUNT], signers[-ORDERED_SENDER_COUNT:])
 
 
 def create_transaction(payload: str, lifetime_ms: int) -> Json:
@@ -75,3 +85,21 @@ async def send_batches(api: Api, signers: Signers, generator: random.Random) -> 
             payloads = (signer.sign_transfer(chain_id, recipient, 1, nonce) for nonce in nonces)
             batch = [create_transaction(payload, BATCH_LIFETIME_MS) for payload in payloads]
             tasks.create_task(api.send_request("batch", generator.choice(api.cluster.nodes), request=batch))
+
+
+def create_transfers(api: Api, signers: Signers, signer: Signer, nonces: range) -> list[Json]:
+    chain_id, recipient = api.cluster.record.genesis["chain_id"], signers.wallets[0].account
+    payloads = (signer.sign_transfer(chain_id, recipient, 1, nonce) for nonce in nonces)
+    return [create_transaction(payload, ORDERED_LIFETIME_MS) for payload in payloads]
+
+
+async def send_ordered_batches(api: Api, signers: Signers, node: Node, batch_size: int, interval_s: float) -> None:
+    """Spends one account through `node`. It resends from the first entry without an id, before any later transfer."""
+    signer = signers.ordered_senders.pop()
+    for nonce in range(0, INITIAL_BALANCE - batch_size + 1, batch_size):
+        batch = create_transfers(api, signers, signer, range(nonce, nonce + batch_size))
+        while batch:
+            response = await api.send_request("batch", node, request=batch, sender=signer.account)
+            if response.status == 200:
+                batch = batch[sum(1 for _ in itertools.takewhile(lambda entry: "id" in entry, response.body)) :]
+            await asyncio.sleep(RESEND_DELAY_S if batch else interval_s)
