@@ -402,3 +402,22 @@ tests:
       - expr: count(ALERTS{alertname="TiercertRestartLoop", alertstate="firing"})
         eval_time: 29m
         exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_application_state{job="tiercert", instance="a", state="ready"}', values: 1x59 0x59}
+    alert_rule_test: [{alertname: TiercertApplicationNotReady, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertApplicationNotReady", alertstate="firing"})
+        eval_time: 16m30s
+        exp_samples: [{value: 1}]
+
+  - interval: 15s
+    input_series:
+      - {series: 'tiercert_height{job="tiercert", instance="a", level="saved"}', values: 0+30x119}
+      - {series: 'tiercert_certified_app_height{job="tiercert", instance="a"}', values: 0+30x59 1770x59}
+    alert_rule_test: [{alertname: TiercertResultsStalled, eval_time: 14m}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TiercertResultsStalled", alertstate="firing"})
+        eval_time: 16m30s
+        exp_samples: [{value: 1}]

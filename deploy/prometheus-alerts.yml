@@ -61,6 +61,24 @@ groups:
           summary: "Every scraped validator refuses submissions most of the time"
           description: "tiercert_not_ready has the reason. If heights still rise, look for slow disks, hosts or links."
 
+      - alert: TiercertApplicationNotReady
+        expr: tiercert_application_state{state="ready"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The application of {{ $labels.instance }} is not ready"
+          description: "The node refuses submissions, and signs no results. Its log names the cause. A replay ends by itself."
+
+      - alert: TiercertResultsStalled
+        expr: >-
+          max by (job) (idelta(tiercert_certified_app_height[5m])) == 0
+          and max by (job) (idelta(tiercert_height{level="saved"}[5m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Blocks become final, but no results are certified"
+          description: "Fewer than t applications run and agree, so every submission is refused. Check those that tiercert_validator_down names."
+
       - alert: TiercertQuorumAtRisk
         expr: max by (job) (tiercert_quorum_margin and on (job, instance) tiercert_state{state="ready"} == 1) <= 0
         for: 2m

@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, BufWriter, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
 };
@@ -15,11 +15,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tiercert_types::{ApplicationEvent, ExecutionVote, Hash, TransactionResult};
 
+use crate::abci::MAX_FRAME_BYTES;
+
 /// About an hour of blocks, with an index of 160 KiB.
 const SEGMENT_HEIGHT_COUNT: u64 = 8192;
 const INDEX_ENTRY_BYTES: u64 = 20;
-/// Bounds the allocation for a damaged index entry. It is four times the limit of a response.
-const MAX_RECORD_BYTES: u64 = 1 << 30;
+/// Bounds the allocation for a damaged index entry. No response yields more: an empty attribute grows most, from 2 bytes to 9.
+const MAX_RECORD_BYTES: u64 = 5 * MAX_FRAME_BYTES as u64;
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// It names the version of the format.
 const SEGMENT_EXTENSION: &str = "results1";
 
@@ -36,6 +39,26 @@ struct IndexEntry {
     offset: u64,
     length: u64,
     checksum: u32,
+}
+
+/// Appends the bytes of a record, so that a large one is never encoded in memory.
+struct RecordWriter<'a> {
+    file: &'a File,
+    end_offset: u64,
+    hasher: crc32fast::Hasher,
+}
+
+impl Write for RecordWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_all_at(bytes, self.end_offset)?;
+        self.end_offset += bytes.len() as u64;
+        self.hasher.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub struct ResultsLog {
@@ -59,13 +82,13 @@ impl ResultsLog {
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         // An application without durable state replays the chain at every start, which must not grow the log.
         if !matches!(self.read_record(app_height), Ok(Some(stored)) if stored.vote == record.vote) {
-            let bytes = borsh::to_vec(record)?;
-            let entry = IndexEntry {
-                offset: file.metadata()?.len().max(SEGMENT_HEIGHT_COUNT * INDEX_ENTRY_BYTES),
-                length: bytes.len() as u64,
-                checksum: self.compute_checksum(app_height, &bytes),
-            };
-            file.write_all_at(&bytes, entry.offset)?;
+            let offset = file.metadata()?.len().max(SEGMENT_HEIGHT_COUNT * INDEX_ENTRY_BYTES);
+            let writer =
+                RecordWriter { file: &file, end_offset: offset, hasher: self.start_checksum(app_height) };
+            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
+            record.serialize(&mut writer)?;
+            let RecordWriter { end_offset, hasher, .. } = writer.into_inner()?;
+            let entry = IndexEntry { offset, length: end_offset - offset, checksum: hasher.finalize() };
             file.write_all_at(&borsh::to_vec(&entry)?, get_entry_offset(app_height))?;
         }
         file.sync_data()?;
@@ -104,7 +127,9 @@ impl ResultsLog {
         };
         let mut bytes = vec![0; length as usize];
         file.read_exact_at(&mut bytes, offset)?;
-        if checksum != self.compute_checksum(app_height, &bytes) {
+        let mut hasher = self.start_checksum(app_height);
+        hasher.update(&bytes);
+        if checksum != hasher.finalize() {
             tracing::debug!(
                 "the results of app_height {app_height} in {} are damaged",
                 self.directory.display()
@@ -131,11 +156,10 @@ impl ResultsLog {
         self.directory.join(format!("{first_height:020}.{SEGMENT_EXTENSION}"))
     }
 
-    fn compute_checksum(&self, app_height: u64, bytes: &[u8]) -> u32 {
+    fn start_checksum(&self, app_height: u64) -> crc32fast::Hasher {
         let mut hasher = crc32fast::Hasher::new_with_initial(crc32fast::hash(&self.chain_id.0));
         hasher.update(&app_height.to_le_bytes());
-        hasher.update(bytes);
-        hasher.finalize()
+        hasher
     }
 }
 

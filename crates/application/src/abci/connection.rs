@@ -13,6 +13,7 @@ use tokio::{
 use super::{
     address::Address,
     frame::{ProtocolError, append_frame, take_frame},
+    response::RawResponse,
 };
 
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -104,7 +105,7 @@ impl Connection {
 impl Reader {
     async fn read_response(&mut self) -> Result<Response, ProtocolError> {
         loop {
-            match take_frame::<abci::Response>(&mut self.unparsed)?.map(|response| response.value) {
+            match take_frame(&mut self.unparsed)?.map(RawResponse::into_response) {
                 Some(Some(Response::Exception(exception))) => {
                     return Err(ProtocolError::Exception(exception.error));
                 }

@@ -5,8 +5,11 @@ use std::io;
 use bytes::{Buf, BytesMut};
 use prost::Message;
 
-/// The response to a block of 16 MiB can be many times as large, since each transaction has events.
-const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The limit of protobuf and of CometBFT. A block is final before its response is known, so a lower one could only halt
+/// the execution.
+pub const MAX_FRAME_BYTES: usize = i32::MAX as usize;
+/// A larger frame would leave its memory to the connection for good.
+const MAX_RETAINED_BYTES: usize = 1 << 20;
 const MAX_VARINT_BYTES: usize = 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -43,5 +46,9 @@ pub fn take_frame<M: Message + Default>(buffer: &mut BytesMut) -> Result<Option<
         return Ok(None);
     }
     buffer.advance(buffer.len() - body.len());
-    Ok(Some(M::decode(buffer.split_to(length).freeze())?))
+    let frame = buffer.split_to(length).freeze();
+    if length > MAX_RETAINED_BYTES {
+        *buffer = BytesMut::from(&buffer[..]);
+    }
+    Ok(Some(M::decode(frame)?))
 }

@@ -36,7 +36,8 @@ fn frame_is_taken_only_when_complete_and_within_the_limit() {
     let take = |bytes: &[u8]| take_frame::<RequestEcho>(&mut BytesMut::from(bytes));
     assert!((0..frame.len()).all(|length| take(&frame[..length]).unwrap().is_none()));
     assert_eq!(take(&frame).unwrap(), Some(message));
-    assert!(matches!(take(&[0xff, 0xff, 0xff, 0xff, 1]), Err(ProtocolError::OversizedFrame(_))));
+    assert!(matches!(take(&[0x80, 0x80, 0x80, 0x80, 8]), Err(ProtocolError::OversizedFrame(_))));
+    assert!(matches!(take(&[0xff, 0xff, 0xff, 0xff, 7]), Ok(None)));
     assert!(matches!(take(&[0xff; 10]), Err(ProtocolError::Malformed(_))));
 }
 
