@@ -3,7 +3,7 @@
 // Invariant: delivered headers are authenticated, have consecutive heights, and each names the previous one as its
 // parent, whatever the endpoints do.
 
-import { Attempt, sleep } from "./attempt.js";
+import { Attempt, sleep, yieldToEventLoop } from "./attempt.js";
 import { check, computeBlockHash, normalizeHash } from "./encoding.js";
 import { combineErrors, isPruned, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import type { Endpoint } from "./http.js";
@@ -122,7 +122,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             signal?.throwIfAborted();
           }
           // Buffered events resolve as microtasks, which would block the event loop for a whole replay.
-          await sleep(0);
+          await yieldToEventLoop();
           signal?.throwIfAborted();
         }
         lagMonitor.checkDelivery((events.at(-1) as Finality).header, waitMs, others, attempt.signal);

@@ -1,7 +1,7 @@
 // The keys of one epoch.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { sleep } from "./attempt.js";
+import { yieldToEventLoop } from "./attempt.js";
 import { check, decodeHex } from "./encoding.js";
 import { decodeKey, decodeTrustedKey, type PublicKey } from "./pairing.js";
 
@@ -39,7 +39,7 @@ export class ValidatorSet {
     for (const index of this.#encodedKeys.keys()) {
       this.#getPrefixSum(index + 1);
       if (performance.now() - startMs < MAX_BLOCKING_MS) continue;
-      await sleep(0);
+      await yieldToEventLoop();
       startMs = performance.now();
     }
   }

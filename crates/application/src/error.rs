@@ -16,7 +16,7 @@ pub(crate) enum Failure {
     #[error("{call} has no response after {timeout:?}")]
     Timeout { call: &'static str, timeout: Duration },
     #[error(
-        "Info returned last_block_height {height}, expected 0 or at least initial_height {initial_height}"
+        "Info returned last_block_height {height}, expected 0 or at least initial_height {initial_height} less one"
     )]
     InvalidHeight { height: i64, initial_height: u64 },
     #[error("FinalizeBlock returned {actual} results, expected {expected}")]

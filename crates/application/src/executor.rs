@@ -1,10 +1,18 @@
 //! Executes the stored blocks in order, and compares the outcome with the certified executions.
 
-use std::{convert::Infallible, sync::Arc, time::Instant};
+use std::{
+    convert::Infallible,
+    future,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tendermint_proto::v0_38::types::ConsensusParams;
 use tiercert_types::ExecutionVote;
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use crate::{
     abci::{
@@ -17,6 +25,21 @@ use crate::{
     shared::Shared,
     status::{ExecutionCost, Phase, RECENT_COST_COUNT, Status},
 };
+
+/// A correct proposer limits a block to less than one interval of execution. The rest is for a slow disk or a pause.
+const STALL_INTERVAL_COUNT: u32 = 2;
+const STALL_MARGIN: Duration = Duration::from_secs(5);
+
+/// Counts the application as not ready if it stays at the block of `app_height` for too long.
+async fn report_stall(shared: &Shared, app_height: u64) -> Infallible {
+    let duration = STALL_INTERVAL_COUNT * shared.node.get_block_interval() + STALL_MARGIN;
+    sleep(duration).await;
+    shared.status.send_modify(|status| status.is_stalled = true);
+    shared.report_problem(format!(
+        "the application has not committed app_height {app_height} after {duration:?}"
+    ));
+    future::pending().await
+}
 
 pub(crate) struct Executor<'a> {
     pub shared: &'a Arc<Shared>,
@@ -37,7 +60,11 @@ impl Executor<'_> {
             self.compare_votes().await?;
             self.publish_position(|_| {});
             if self.position.app_height < progress.stored_app_height {
-                self.execute_next_block().await?;
+                let app_height = self.position.app_height + 1;
+                tokio::select! {
+                    result = self.execute_next_block() => result?,
+                    never = report_stall(shared, app_height) => match never {},
+                }
                 continue;
             }
             tokio::select! {
@@ -49,7 +76,7 @@ impl Executor<'_> {
 
     fn publish_position(&self, edit_status: impl FnOnce(&mut Status)) {
         self.shared.status.send_modify(|status| {
-            (status.app_height, status.problem) = (self.position.app_height, None);
+            (status.app_height, status.problem, status.is_stalled) = (self.position.app_height, None, false);
             status.votes.clone_from(&self.position.votes);
             edit_status(status);
         });

@@ -9,14 +9,11 @@ use std::{
 
 use bytes::Bytes;
 use tiercert_types::{
-    ApplicationEvent, ApplicationStatus, Execution, ExecutionProof, ExecutionVote, Hash, ResultProof,
-    SUCCESS_CODE, Submission, TransactionResult, UnverifiedResult, build_results_tree, merkle,
+    ApplicationEvent, ApplicationStatus, ClientId, Execution, ExecutionProof, ExecutionVote, Hash,
+    ResultProof, SUCCESS_CODE, Submission, TransactionResult, UnverifiedResult, build_results_tree, merkle,
 };
 use tokio::{
-    sync::{
-        mpsc::{self, error::TrySendError},
-        oneshot, watch,
-    },
+    sync::{mpsc, oneshot, watch},
     time::timeout,
 };
 
@@ -25,6 +22,7 @@ use crate::{
         Request, Response,
         messages::{RequestListSnapshots, RequestLoadSnapshotChunk, RequestQuery, ResponseQuery, Snapshot},
     },
+    calls::{Call, send_call},
     checks::serve_submissions,
     error::{RequestError, ResultsError},
     interface::{Node, Options, Origin, Progress},
@@ -32,7 +30,7 @@ use crate::{
     results_log::{Record, ResultsLog},
     shared::Shared,
     status::Status,
-    supervisor::{Call, Queues, Supervisor},
+    supervisor::{Queues, Supervisor},
 };
 
 /// How long a stop waits for the Commit of the open block, after which an application can serve the node's next process.
@@ -147,14 +145,18 @@ impl Application {
 
     /// A query of height 0 needs a ready application, and first waits until that has executed the stored blocks. With
     /// `prove`, the response is returned once its height is certified with this application's state.
-    pub async fn send_query(&self, request: RequestQuery) -> Result<ResponseQuery, RequestError> {
+    pub async fn send_query(
+        &self,
+        client: ClientId,
+        request: RequestQuery,
+    ) -> Result<ResponseQuery, RequestError> {
         let (is_latest, needs_proof) = (request.height == 0, request.prove);
         let queue = if is_latest { self.get_ready_queues() } else { self.get_queues() }?.queries;
         if is_latest {
             let stored_app_height = self.shared.get_progress().stored_app_height;
             self.wait_while_connected(&queue, |status| status.app_height >= stored_app_height).await?;
         }
-        let Response::Query(response) = send_call(&queue, Request::Query(request)).await? else {
+        let Response::Query(response) = send_call(&queue, client, Request::Query(request)).await? else {
             unreachable!("the response's type is checked")
         };
 
@@ -178,9 +180,10 @@ impl Application {
     }
 
     /// Returns the application's snapshots of certified heights.
-    pub async fn list_snapshots(&self) -> Result<Vec<Snapshot>, RequestError> {
+    pub async fn list_snapshots(&self, client: ClientId) -> Result<Vec<Snapshot>, RequestError> {
         let request = Request::ListSnapshots(RequestListSnapshots {});
-        let Response::ListSnapshots(mut response) = send_call(&self.get_queues()?.snapshots, request).await?
+        let Response::ListSnapshots(mut response) =
+            send_call(&self.get_queues()?.snapshots, client, request).await?
         else {
             unreachable!("the response's type is checked")
         };
@@ -188,13 +191,22 @@ impl Application {
         Ok(response.snapshots)
     }
 
-    /// The chunk is empty if the application does not have it.
+    /// The chunk is empty unless the application lists it. Some fail on other arguments, such as a height of 2^63.
     pub async fn load_snapshot_chunk(
         &self,
+        client: ClientId,
         request: RequestLoadSnapshotChunk,
     ) -> Result<Bytes, RequestError> {
+        let has_chunk = |snapshot: &Snapshot| {
+            (snapshot.height, snapshot.format) == (request.height, request.format)
+                && request.chunk < snapshot.chunks
+        };
+        if !self.list_snapshots(client).await?.iter().any(has_chunk) {
+            return Ok(Bytes::new());
+        }
         let request = Request::LoadSnapshotChunk(request);
-        let Response::LoadSnapshotChunk(response) = send_call(&self.get_queues()?.snapshots, request).await?
+        let Response::LoadSnapshotChunk(response) =
+            send_call(&self.get_queues()?.snapshots, client, request).await?
         else {
             unreachable!("the response's type is checked")
         };
@@ -300,15 +312,6 @@ fn check_options(options: &Options) -> Result<(), String> {
         return Err("max_pending_checks is 0, expected at least 1".into());
     }
     Ok(())
-}
-
-async fn send_call(queue: &mpsc::Sender<Call>, request: Request) -> Result<Response, RequestError> {
-    let (reply, response) = oneshot::channel();
-    queue.try_send(Call { request, reply }).map_err(|error| match error {
-        TrySendError::Full(_) => RequestError::Overloaded,
-        TrySendError::Closed(_) => RequestError::NotReady,
-    })?;
-    response.await.map_err(|_| RequestError::NotReady)
 }
 
 /// The results of one block, which match its certified execution.

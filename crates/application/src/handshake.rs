@@ -46,6 +46,9 @@ pub(crate) async fn perform_handshake(
         else {
             return Err(Failure::reject_response("InitChain"));
         };
+    }
+    // An application that imports a state may store the height before the first block. That block verifies the state.
+    if height == 0 || height == initial_height as i64 - 1 {
         return Ok(Position {
             app_height: initial_height - 1,
             execution_hash: options.chain_id,

@@ -17,6 +17,7 @@
 
 pub mod abci;
 mod block;
+mod calls;
 mod check_queue;
 mod checks;
 mod error;
@@ -40,7 +41,7 @@ pub use error::{CheckError, RequestError, ResultsError};
 pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
 pub use interface::{ApplicationBlock, Node, Options, Origin, Progress, ReadError};
-pub use process::{ApplicationCommand, CommandError};
+pub use process::{ApplicationCommand, CommandError, Confinement};
 pub use request::SubmissionResult;
 pub use restore::{RestoreError, Restorer};
 pub use status::{ExecutionCost, Status};

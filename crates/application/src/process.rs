@@ -5,6 +5,8 @@
 //! when its pipe from the node closes. They also inherit a locked file as standard input, so the lock is free only after
 //! the last has exited.
 
+mod confinement;
+
 use std::{
     fs::{self, File, TryLockError},
     io,
@@ -15,8 +17,11 @@ use std::{
     thread,
 };
 
+pub use self::confinement::Confinement;
+use self::confinement::Exceptions;
 use crate::abci::Address;
 
+const TEMPORARY_DIRECTORY: &str = "application.tmp";
 const GUARD_SCRIPT: &str = "trap '' HUP INT TERM; read -r line; kill -s KILL 0";
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +51,7 @@ pub struct ApplicationCommand {
     /// The program and its arguments.
     words: Vec<String>,
     state_directory: PathBuf,
+    confinement: Option<Confinement>,
 }
 
 impl ApplicationCommand {
@@ -65,7 +71,12 @@ impl ApplicationCommand {
                 .replace("{address}", &address.to_string())
                 .replace("{directory}", &state_directory.to_string_lossy())
         };
-        Ok(Self { words: words.iter().map(expand_word).collect(), state_directory: state_directory.into() })
+        let words = words.iter().map(expand_word).collect();
+        Ok(Self { words, state_directory: state_directory.into(), confinement: None })
+    }
+
+    pub fn with_confinement(self, confinement: Option<Confinement>) -> Self {
+        Self { confinement, ..self }
     }
 }
 
@@ -82,7 +93,7 @@ impl ApplicationProcess {
         address: &Address,
         lock_path: &Path,
     ) -> Result<Self, ProcessError> {
-        let ApplicationCommand { words, state_directory } = command;
+        let ApplicationCommand { words, state_directory, confinement } = command;
         let lock_file = File::options().read(true).append(true).create(true).open(lock_path);
         let lock_file = lock_file.map_err(describe_io("open", lock_path.display()))?;
         lock_file.try_lock().map_err(|error| match error {
@@ -101,7 +112,19 @@ impl ApplicationProcess {
             .stdin(lock_file)
             .stdout(io::stderr())
             .process_group(process.guard.id() as i32);
-        process.child = Some(child.spawn().map_err(describe_io("run", &words[0]))?);
+        let exceptions = Exceptions {
+            state_directory,
+            temporary_directory: &lock_path.with_file_name(TEMPORARY_DIRECTORY),
+            socket_path: if let Address::Unix(path) = address { Some(path) } else { None },
+            words,
+        };
+        let child = match confinement {
+            Some(confinement) => confinement
+                .spawn_child(&mut child, &exceptions)
+                .map_err(describe_io("confine", "the application"))?,
+            None => child.spawn(),
+        };
+        process.child = Some(child.map_err(describe_io("run", &words[0]))?);
         Ok(process)
     }
 

@@ -37,6 +37,9 @@ pub struct Status {
     pub(crate) phase: Phase,
     /// The height that has had its FinalizeBlock request, and no response to Commit.
     pub(crate) open_app_height: Option<u64>,
+    /// Whether the next block has taken too long. The lag cannot show that if f+1 applications hang, since the chain then
+    /// stops at [`MAX_READY_LAG`] uncertified blocks.
+    pub(crate) is_stalled: bool,
     /// As the node last reported it.
     pub progress: Progress,
     /// The last height that the application is known to have committed.
@@ -61,7 +64,8 @@ impl Status {
             Phase::Disconnected => ApplicationState::Disconnected,
             Phase::Diverged => ApplicationState::Diverged,
             Phase::Executing { replay_app_height }
-                if self.app_height >= replay_app_height
+                if !self.is_stalled
+                    && self.app_height >= replay_app_height
                     && self.app_height + MAX_READY_LAG >= self.progress.stored_app_height =>
             {
                 ApplicationState::Ready

@@ -3,12 +3,13 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use tokio::{
-    sync::{Mutex, mpsc, oneshot, watch},
+    sync::{Mutex, mpsc, watch},
     time::{Instant, sleep},
 };
 
 use crate::{
-    abci::{Connection, Request, Response},
+    abci::Connection,
+    calls::{Call, MAX_QUEUED_CALLS, serve_calls},
     checks::serve_checks,
     error::{Failure, RequestError},
     executor::Executor,
@@ -26,13 +27,6 @@ const STARTUP_GRACE: Duration = Duration::from_secs(1);
 /// The delay before a restart doubles between these, until the application has run for the greater one.
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(50);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
-/// The requests that may wait for the query connection, and for the snapshot connection.
-const MAX_QUEUED_CALLS: usize = 256;
-
-pub(crate) struct Call {
-    pub request: Request,
-    pub reply: oneshot::Sender<Response>,
-}
 
 /// The queues of one set of connections. They close when it fails, which answers every request in them.
 #[derive(Clone)]
@@ -175,32 +169,8 @@ impl Supervisor {
         tokio::select! {
             result = executor.execute_blocks() => result,
             result = serve_checks(shared, check_lock, mempool) => result,
-            result = forward_calls("the query connection", query, query_queue) => result,
-            result = forward_calls("the snapshot connection", snapshot, snapshot_queue) => result,
-        }
-    }
-}
-
-async fn forward_calls(
-    name: &'static str,
-    connection: &mut Connection,
-    mut queue: mpsc::Receiver<Call>,
-) -> Result<Infallible, Failure> {
-    loop {
-        let Call { request, reply } = tokio::select! {
-            Some(call) = queue.recv() => call,
-            cause = connection.wait_for_failure() => return Err(Failure::Protocol { call: name, cause }),
-        };
-        if reply.is_closed() {
-            continue;
-        }
-        let response =
-            connection.send_request(request.clone()).await.map_err(Failure::describe_call(name))?;
-        match (request, &response) {
-            (Request::Query(_), Response::Query(_))
-            | (Request::ListSnapshots(_), Response::ListSnapshots(_))
-            | (Request::LoadSnapshotChunk(_), Response::LoadSnapshotChunk(_)) => drop(reply.send(response)),
-            _ => return Err(Failure::reject_response(name)),
+            never = serve_calls("query", &shared.options.address, query, query_queue) => match never {},
+            never = serve_calls("snapshot", &shared.options.address, snapshot, snapshot_queue) => match never {},
         }
     }
 }

@@ -178,7 +178,12 @@ fn read_scenario(arguments: &DevnetArguments) -> anyhow::Result<Scenario> {
 
 fn build_application(arguments: &DevnetArguments, scenario: &Scenario) -> Option<ApplicationSpec> {
     let Some(command) = arguments.application_command.clone() else { return scenario.get_application_spec() };
-    Some(ApplicationSpec { genesis: arguments.application_genesis.clone(), command, base_port: None })
+    Some(ApplicationSpec {
+        genesis: arguments.application_genesis.clone(),
+        command,
+        base_port: None,
+        is_unconfined: false,
+    })
 }
 
 fn get_base_port(spec: &ClusterSpec) -> Option<u16> {

@@ -1,9 +1,13 @@
 //! The `[application]` table, and the application's own genesis.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    env, fs,
+    path::{Path, PathBuf},
+};
 
 use serde::{Deserialize, Serialize};
-use tiercert_application::{ApplicationCommand, ApplicationGenesis, Options, abci::Address};
+use tiercert_application::{ApplicationCommand, ApplicationGenesis, Confinement, Options, abci::Address};
 use tiercert_types::{
     Genesis, GenesisApplication,
     rules::{Check, check_range},
@@ -12,6 +16,7 @@ use tiercert_types::{
 use crate::{
     Error, Result,
     file::{PUBLIC_MODE, create_file},
+    keys::VOTE_KEY_FILE,
     read_text,
 };
 
@@ -35,6 +40,12 @@ pub struct ApplicationConfig {
     pub max_pending_checks: Option<usize>,
     /// The default is true exactly on a node without keys.
     pub serve_queries: Option<bool>,
+    /// False lets `command` read the node's keys. It is for a command that changes to another user by itself.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub confine: bool,
+    /// What `command` must not access. `NodeConfig::read` sets it.
+    #[serde(skip)]
+    pub confinement: Confinement,
 }
 
 impl Default for ApplicationConfig {
@@ -47,6 +58,8 @@ impl Default for ApplicationConfig {
             results_dir: "results".into(),
             max_pending_checks: None,
             serve_queries: None,
+            confine: true,
+            confinement: Confinement::default(),
         }
     }
 }
@@ -91,6 +104,16 @@ fn read_matching_genesis(path: &Path, settings: &GenesisApplication) -> Result<A
         return Err(Error::reject_file(path, cause));
     }
     Ok(file)
+}
+
+/// One user may run several nodes, in directories side by side. `own_paths` are the files of this node.
+fn list_other_node_directories(own_paths: &[PathBuf]) -> Vec<PathBuf> {
+    let own_files =
+        own_paths.iter().filter_map(|path| path.canonicalize().ok()).filter(|path| path.is_file());
+    let own_directories = BTreeSet::from_iter(own_files.filter_map(|path| path.parent().map(Path::to_owned)));
+    let siblings = own_directories.iter().filter_map(|directory| directory.parent()).flat_map(fs::read_dir);
+    let siblings = siblings.flatten().flatten().filter_map(|entry| entry.path().canonicalize().ok());
+    siblings.filter(|path| !own_directories.contains(path) && path.join(VOTE_KEY_FILE).exists()).collect()
 }
 
 impl ApplicationConfig {
@@ -139,10 +162,27 @@ impl ApplicationConfig {
         }
     }
 
+    /// Both lists are files of the node, resolved as the paths of `self` are.
+    pub(crate) fn protect_paths(&mut self, private_paths: Vec<PathBuf>, mut read_only_paths: Vec<PathBuf>) {
+        let own_paths = [&self.genesis, &self.results_dir].into_iter();
+        read_only_paths.extend(own_paths.filter(|path| !path.starts_with(&self.state_dir)).cloned());
+        self.confinement = Confinement { private_paths, read_only_paths, is_required: true };
+    }
+
+    fn complete_confinement(&self, genesis: &Genesis) -> Confinement {
+        let mut confinement = Confinement { is_required: !genesis.development, ..self.confinement.clone() };
+        assert!(!confinement.private_paths.is_empty(), "the configuration is not from NodeConfig::read");
+        confinement.read_only_paths.extend(env::current_exe());
+        confinement.private_paths.extend(list_other_node_directories(&confinement.private_paths));
+        confinement
+    }
+
     /// Reads the application's genesis. `self` must be of a loaded node with `genesis`.
     pub fn load_options(&self, genesis: &Genesis) -> Result<Options> {
         let settings = genesis.application.clone().expect("the configuration is checked");
         let (address, command) = self.parse_process().map_err(Error::Invalid)?;
+        let confinement = self.confine.then(|| self.complete_confinement(genesis));
+        let command = command.map(|command| command.with_confinement(confinement));
         Ok(Options {
             chain_id: genesis.chain_id,
             genesis_time_ms: genesis.genesis_time_ms,

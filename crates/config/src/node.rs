@@ -194,7 +194,19 @@ impl NodeConfig {
             return Err(Error::reject_file(path, format!("{name} must not be empty")));
         }
         config.check_role().map_err(|cause| Error::reject_file(path, cause))?;
-        Ok(config.resolve_paths(path.parent().unwrap_or(Path::new(""))))
+        Ok(config.resolve_paths(path.parent().unwrap_or(Path::new(""))).protect_from_application(path))
+    }
+
+    /// `self` has resolved paths, and is the content of `config_path`, whose URLs may have passwords.
+    fn protect_from_application(mut self, config_path: &Path) -> Self {
+        let keys = [&self.vote_key, &self.transport_key, &self.share_key].into_iter().flatten().cloned();
+        let private_paths = keys.chain([config_path.to_owned(), self.data_dir.clone()]).collect();
+        let mut read_only_paths = vec![self.genesis.clone(), self.genesis.with_added_extension("addresses")];
+        read_only_paths.extend(self.vote_key.is_some().then(|| self.get_floor_path()));
+        if let Some(application) = &mut self.application {
+            application.protect_paths(private_paths, read_only_paths);
+        }
+        self
     }
 
     /// The file that keeps the validator's latest floor outside the data directory. A node without keys uses none.

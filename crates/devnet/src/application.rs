@@ -16,6 +16,9 @@ pub struct ApplicationSpec {
     pub command: String,
     /// If set, the application of node i listens on this loopback port plus i, instead of a Unix socket.
     pub base_port: Option<u16>,
+    /// Whether the application may access the nodes' files, which a benchmark's temporary keys allow.
+    #[serde(default)]
+    pub is_unconfined: bool,
 }
 
 impl ApplicationSpec {
@@ -38,6 +41,7 @@ impl ApplicationSpec {
             address: tcp_address.unwrap_or(default.address),
             command: Some(self.command.clone()),
             serve_queries: Some(true),
+            confine: !self.is_unconfined,
             ..default
         }
     }

@@ -61,7 +61,8 @@ impl ApplicationHost {
 
     /// Returns the first block that the application's `retain_height` and its two newest snapshots need. It blocks.
     pub async fn find_first_needed_height(&self) -> io::Result<Height> {
-        let snapshots = self.application.list_snapshots().await.map_err(io::Error::other)?;
+        let snapshots =
+            self.application.list_snapshots(Default::default()).await.map_err(io::Error::other)?;
         let snapshot_heights = BTreeSet::from_iter(snapshots.iter().map(|snapshot| snapshot.height));
         let second_newest = snapshot_heights.into_iter().nth_back(1).unwrap_or(0);
         let app_height = second_newest.min(self.application.get_status().retain_height);

@@ -23,6 +23,8 @@ use crate::{
 
 /// One block certifies at most 8 others, and their waiters hold the results themselves.
 const CACHED_BLOCK_COUNT: usize = 8;
+/// The application chooses the size of its results. The most recently used block stays cached at any size.
+const MAX_CACHED_BYTES: usize = 256 << 20;
 /// Clients accept a proof of 1 MiB, and JSON escapes a byte as at most six.
 const MAX_UNVERIFIED_BYTES: usize = 64 << 10;
 
@@ -54,6 +56,7 @@ pub(crate) struct BlockResults {
     pub certified: CertifiedResults,
     pub certification: Certification,
     indices: HashMap<Hash, u32, IdHasher>,
+    encoded_bytes: usize,
 }
 
 impl BlockResults {
@@ -165,7 +168,9 @@ impl Results {
                 ErrorCode::Syncing.with_message(format!("app_height {app_height} is unavailable: {error}"))
             })?;
             let indices = certified.results.iter().map(|result| result.id).zip(0..).collect();
-            Ok(Arc::new(BlockResults { certified, certification, indices }))
+            let encoded_bytes = borsh::object_length(&(&certified.results, &certified.block_events))
+                .expect("the results were decoded from this encoding");
+            Ok(Arc::new(BlockResults { certified, certification, indices, encoded_bytes }))
         };
         let cell = self.get_cell(app_height);
         match cell.get_or_try_init(|| self.jobs.run_job_within(MAX_READ_DELAY, job)).await {
@@ -187,7 +192,14 @@ impl Results {
         let mut cache = self.cache.lock();
         let position = cache.iter().position(|(cached_height, _)| *cached_height == app_height);
         let cell = position.and_then(|position| cache.remove(position)).unwrap_or_default().1;
-        if cache.len() == CACHED_BLOCK_COUNT {
+        let count_bytes = |cache: &VecDeque<(u64, ResultsCell)>| {
+            cache
+                .iter()
+                .filter_map(|(_, cell)| cell.get())
+                .map(|results| results.encoded_bytes)
+                .sum::<usize>()
+        };
+        while cache.len() == CACHED_BLOCK_COUNT || count_bytes(&cache) > MAX_CACHED_BYTES {
             cache.pop_front();
         }
         cache.push_back((app_height, cell.clone()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::header,
     response::{IntoResponse, Response},
@@ -12,8 +12,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use tiercert_application::abci::messages::RequestQuery;
 use tiercert_types::{
-    ExecutionProof, Hash, Height, Level, ProofOperation, Query, QueryResponse, ResultProof, SUCCESS_CODE,
-    TransactionResult,
+    ClientId, ExecutionProof, Hash, Height, Level, ProofOperation, Query, QueryResponse, ResultProof,
+    SUCCESS_CODE, TransactionResult,
 };
 use tokio::time::{Duration, timeout};
 use utoipa::ToSchema;
@@ -147,7 +147,11 @@ async fn get_execution_proof(api: &ApiState, app_height: u64, level: Level) -> R
 /// With `prove`, the response waits until its `app_height` is certified, and has that execution's proof at level full.
 #[utoipa::path(post, path = "/v1/query", tag = "application", request_body = Query,
     responses((status = 200, description = "The application's response, for any `code`", body = QueryResponse)))]
-pub(super) async fn query_application(State(api): Api, body: Bytes) -> Result<Response> {
+pub(super) async fn query_application(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+    body: Bytes,
+) -> Result<Response> {
     let (host, query) = (api.get_application()?, parse_json::<Query>(&body)?);
     if !host.serves_queries {
         return Err(ErrorCode::Forbidden
@@ -165,10 +169,11 @@ pub(super) async fn query_application(State(api): Api, body: Bytes) -> Result<Re
     let request = RequestQuery { data: query.data.into(), path: query.path, height, prove: query.prove };
     let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
     let _slot = api.open_waits.reserve(1)?;
-    let response =
-        timeout(Duration::from_millis(timeout_ms), host.application.send_query(request)).await.map_err(
-            |_| ErrorCode::Timeout.with_message(format!("the query has no response within {timeout_ms} ms")),
-        )??;
+    let response = timeout(Duration::from_millis(timeout_ms), host.application.send_query(client, request))
+        .await
+        .map_err(|_| {
+            ErrorCode::Timeout.with_message(format!("the query has no response within {timeout_ms} ms"))
+        })??;
     let app_height = response.height.max(0) as u64;
     let is_proved = query.prove && response.code == SUCCESS_CODE;
     let operations = response.proof_ops.into_iter().flat_map(|proof| proof.ops);

@@ -1,7 +1,7 @@
 //! The routes from which other nodes read snapshots, results and ceremonies.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::header,
     response::{IntoResponse, Response},
@@ -9,7 +9,7 @@ use axum::{
 use bytes::Bytes;
 use tiercert_application::abci::messages::RequestLoadSnapshotChunk;
 use tiercert_types::{
-    CeremonyBlock, Epoch, Height, Level, SnapshotInfo, replication::MAX_RESULTS_HEIGHT_COUNT,
+    CeremonyBlock, ClientId, Epoch, Height, Level, SnapshotInfo, replication::MAX_RESULTS_HEIGHT_COUNT,
 };
 use tokio::time::{Duration, timeout};
 
@@ -43,8 +43,11 @@ async fn wait_for_application<T, E: Into<ApiError>>(
 /// List the application's snapshots of certified heights.
 #[utoipa::path(get, path = "/v1/snapshots", tag = "replication",
     responses((status = 200, description = "The snapshots, unverified", body = Vec<SnapshotInfo>)))]
-pub(super) async fn list_snapshots(State(api): Api) -> Result<Json<Vec<SnapshotInfo>>> {
-    let snapshots = wait_for_application(api.get_application()?.application.list_snapshots()).await?;
+pub(super) async fn list_snapshots(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+) -> Result<Json<Vec<SnapshotInfo>>> {
+    let snapshots = wait_for_application(api.get_application()?.application.list_snapshots(client)).await?;
     Ok(Json(Vec::from_iter(snapshots.into_iter().map(|snapshot| SnapshotInfo {
         app_height: snapshot.height,
         format: snapshot.format,
@@ -58,14 +61,15 @@ pub(super) async fn list_snapshots(State(api): Api) -> Result<Json<Vec<SnapshotI
 #[utoipa::path(get, path = "/v1/snapshots/{app_height}/{format}/{chunk}", tag = "replication",
     params(("app_height" = u64, Path), ("format" = u32, Path), ("chunk" = u32, Path)),
     responses((status = 200, content_type = "application/octet-stream", body = String,
-        description = "The chunk. It is empty if the application does not have it")))]
+        description = "The chunk. It is empty unless the application lists it")))]
 pub(super) async fn get_snapshot_chunk(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     path: PathResult<(u64, u32, u32)>,
 ) -> Result<Response> {
     let ((height, format, chunk), application) = (path?.0, &api.get_application()?.application);
     let request = RequestLoadSnapshotChunk { height, format, chunk };
-    build_binary_response(&api, wait_for_application(application.load_snapshot_chunk(request)).await?)
+    build_binary_response(&api, wait_for_application(application.load_snapshot_chunk(client, request)).await?)
 }
 
 /// Get the certified results of some blocks, for a node that has lost them.

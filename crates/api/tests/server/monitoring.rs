@@ -150,6 +150,12 @@ async fn the_exposition_format_follows_the_accept_header() {
 async fn the_dashboard_the_alert_rules_and_the_manual_name_only_exported_series() {
     let validator = Validator::start();
     validator.set_health(&build_degraded_health());
+    let directory = tempfile::tempdir().unwrap();
+    let options = tiercert_application::testing::create_options(directory.path(), r#"{"chain_id": "test"}"#);
+    let counters = tiercert_types::ApplicationCounters::for_genesis(options.chain_id, 1);
+    let commands = tokio::sync::mpsc::channel(1).0;
+    let _host =
+        tiercert_api::ApplicationHost::start(options, false, counters, &validator.ledger, &commands).unwrap();
     let text = validator.get("/metrics").await.text;
     let samples: Vec<_> = text.lines().filter(|line| !line.starts_with('#')).collect();
     let exported: BTreeSet<_> = samples.iter().flat_map(|line| find_metric_names(line)).collect();

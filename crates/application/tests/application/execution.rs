@@ -141,7 +141,10 @@ fn blocked_application_delays_no_caller_and_is_unready_after_eight_blocks() {
     store_block(&node, &[]);
     assert_eq!(node.application.get_status().get_state(), ApplicationState::Replaying);
     assert_eq!(node.check_transaction(&create_transaction("1")), Err(RequestError::NotReady.into()));
-    assert_eq!(run_future(node.application.send_query(RequestQuery::default())), Err(RequestError::NotReady));
+    assert_eq!(
+        run_future(node.application.send_query(Default::default(), RequestQuery::default())),
+        Err(RequestError::NotReady)
+    );
     mock.resume();
     assert_eq!(node.wait_until_executed().failure_count, 0);
 }
@@ -153,21 +156,24 @@ fn query_waits_for_the_stored_blocks_and_a_proof_for_their_certification() {
     mock.inject_fault("FinalizeBlock 1", Fault::Block);
     store_block(&node, &["0"]);
     mock.wait_for_call("FinalizeBlock 1");
-    let mut query = pin!(node.application.send_query(RequestQuery::default()));
+    let mut query = pin!(node.application.send_query(Default::default(), RequestQuery::default()));
     assert_eq!(run_with_timeout(short_timeout, &mut query), None);
     mock.resume();
     assert_eq!(run_future(query).unwrap().value, "1");
 
     let request = RequestQuery { prove: true, ..Default::default() };
-    let mut query = pin!(node.application.send_query(request.clone()));
+    let mut query = pin!(node.application.send_query(Default::default(), request.clone()));
     assert_eq!(run_with_timeout(short_timeout, &mut query), None);
-    assert_eq!(run_future(node.application.list_snapshots()), Ok(Vec::new()));
+    assert_eq!(run_future(node.application.list_snapshots(Default::default())), Ok(Vec::new()));
     node.certify_blocks();
     assert_eq!(run_future(query).unwrap().height, 1);
-    assert_eq!(run_future(node.application.list_snapshots()).unwrap().len(), 1);
+    assert_eq!(run_future(node.application.list_snapshots(Default::default())).unwrap().len(), 1);
 
     mock.inject_fault("Query", Fault::Respond(Response::Query(Default::default()).into()));
-    assert_eq!(run_future(node.application.send_query(request)), Err(RequestError::UnprovableHeight(0)));
+    assert_eq!(
+        run_future(node.application.send_query(Default::default(), request)),
+        Err(RequestError::UnprovableHeight(0))
+    );
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn crash_at_any_call_commits_each_block_once() {
         }
         store_block(&node, &[]);
         mock.wait_for_call("Recheck 0");
-        while run_future(node.application.send_query(RequestQuery::default())).is_err() {
+        while run_future(node.application.send_query(Default::default(), RequestQuery::default())).is_err() {
             node.wait_until_executed();
         }
         store_block(&node, &["0", "1"]);
@@ -126,7 +126,9 @@ fn execution_that_differs_from_the_certified_one_is_not_served() {
         node.chain.executions.lock().insert(1, certified);
         store_block(&node, &["1"]);
         for height in [1, 0] {
-            let query = node.application.send_query(RequestQuery { height, ..Default::default() });
+            let query = node
+                .application
+                .send_query(Default::default(), RequestQuery { height, ..Default::default() });
             assert_eq!(run_future(query), Err(RequestError::NotReady));
         }
         let expected_text =

@@ -88,3 +88,14 @@ fn file_of_another_chain_is_refused() {
         .unwrap();
     assert!(error.to_string().contains(&format!("application.genesis_hash is {}", compute_hash(GENESIS))));
 }
+
+#[test]
+fn application_at_the_height_before_the_first_block_continues_without_init_chain() {
+    let (node, mock) =
+        crate::mock::start_node_with(r#"{"chain_id": "test", "initial_height": "1000"}"#, |_, mock| {
+            mock.process.lock().committed.height = 999
+        });
+    crate::mock::store_block(&node, &["0"]);
+    assert_eq!(node.wait_until_executed().app_height, 1000);
+    assert_eq!(mock.take_calls(), ["Info", "FinalizeBlock 1000", "Commit"]);
+}

@@ -170,6 +170,7 @@ impl Process {
                 let snapshots = (1..=height as u64).map(|height| Snapshot { height, ..Default::default() });
                 Response::ListSnapshots(ResponseListSnapshots { snapshots: snapshots.collect() })
             }
+            Request::LoadSnapshotChunk(_) => Response::LoadSnapshotChunk(Default::default()),
             Request::OfferSnapshot(_) => Response::OfferSnapshot(ResponseOfferSnapshot {
                 result: response_offer_snapshot::Result::Accept as i32,
             }),

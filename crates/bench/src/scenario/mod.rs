@@ -168,7 +168,7 @@ impl Scenario {
     /// Returns the application without its ports.
     pub fn get_application_spec(&self) -> Option<ApplicationSpec> {
         let Application { command, genesis } = self.application.clone()?;
-        Some(ApplicationSpec { genesis, command, base_port: None })
+        Some(ApplicationSpec { genesis, command, base_port: None, is_unconfined: true })
     }
 
     /// Returns the number of accounts of a load of transfers. An account sends one at a time, so there are enough for

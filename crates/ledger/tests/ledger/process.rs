@@ -79,7 +79,9 @@ fn transfer_of_the_commands_succeeds_and_its_overdraft_is_refused() {
     assert_eq!((status.votes, status.recent_costs.back().unwrap().transaction_count), (votes, 1));
     node.certify_blocks();
     let certified = node.application.read_results(2).unwrap();
-    let proof = get_proof_bytes(run_future(node.application.send_query(build_query(&recipient))).unwrap());
+    let proof = get_proof_bytes(
+        run_future(node.application.send_query(Default::default(), build_query(&recipient))).unwrap(),
+    );
     assert_eq!(certified.results[0].code, 0);
     assert_eq!(
         verify_proof(&proof, &recipient, &certified.execution.app_hash),

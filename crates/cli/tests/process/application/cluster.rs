@@ -33,12 +33,16 @@ impl ApplicationCluster {
         let (follower_port, file) =
             (PortRange::reserve(1, None).unwrap(), tempfile::NamedTempFile::new().unwrap());
         fs::write(&file, genesis.to_string()).unwrap();
-        let script = format!(r#"test ! -e "$2.disabled" && echo $$ > "$2.pid" && exec "$0" {arguments}"#);
+        let script = format!(r#"test ! -e "$2.disabled" && echo $$ > "$2/pid" && exec "$0" {arguments}"#);
         let command = format!("sh -c '{script}' '{}' {{address}} {{directory}}", program.display());
         let cluster = TestCluster::start_with(4, |spec| {
             spec.add_local_followers([follower_port.get_port(0)]);
-            spec.application =
-                Some(ApplicationSpec { genesis: Some(file.path().into()), command, base_port: None });
+            spec.application = Some(ApplicationSpec {
+                genesis: Some(file.path().into()),
+                command,
+                base_port: None,
+                is_unconfined: false,
+            });
         });
         let nodes = Self { cluster, _follower_port: follower_port };
         nodes.wait_until_ready();
@@ -84,7 +88,7 @@ impl ApplicationCluster {
     }
 
     pub fn signal_application(&self, index: u32, signal: Signal) {
-        let pid = fs::read_to_string(self.get_path(index, "application.pid")).unwrap();
+        let pid = fs::read_to_string(self.get_path(index, "application/pid")).unwrap();
         send_signal(pid.trim().parse().unwrap(), signal);
     }
 

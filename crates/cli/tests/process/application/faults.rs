@@ -43,6 +43,14 @@ impl ApplicationCluster {
     /// Kills the application of validator 1, or the validator itself, at each stage of every call.
     fn kill_at_each_call(mut self, kills_node: bool) {
         let kill_path = self.get_path(1, "application/kill");
+        if kills_node {
+            // A confined application cannot signal its node.
+            let path = self.get_path(1, "config.toml");
+            let text = fs::read_to_string(&path)
+                .unwrap()
+                .replace("[application]\n", "[application]\nconfine = false\n");
+            fs::write(path, text).unwrap();
+        }
         for (call, stage) in CALLS.into_iter().flat_map(|call| [(call, "before"), (call, "after")]) {
             // Only a new process gets a handshake. A new node also has the shortest delay between restarts.
             self.cluster.processes.kill(&[1]);

@@ -1,6 +1,7 @@
 //! Chains with an application.
 
 mod cluster;
+mod confinement;
 mod faults;
 mod ledger;
 mod limits;

@@ -1,0 +1,23 @@
+# Confining the application's child
+
+**Found by** a review of the design, by a model. The child ran as the node's user, so it could read the keys and `control.token`. All validators run the same application, so one flaw
+in it yielded t keys.
+
+| Option | Why not, or its cost |
+|---|---|
+| A separate user | The node would need a privilege to change users, which the shipped unit removes, and every installation a new account |
+| A mount namespace that hides the files | It needs user namespaces, which the unit and most containers forbid |
+| Landlock, granting only `state_dir` and the system's libraries | It breaks each application with an interpreter or data elsewhere |
+| Landlock, restricting only reads | The child could write `confine = false` into `config.toml`, or roll back the vote log |
+| **Landlock, granting everything but the node's files** | The child can create no file directly in a directory above those, since a grant there would cover them |
+
+A short-lived thread restricts itself and spawns the child. `pre_exec` would need `unsafe`, and a `fork` of the node's whole address space at each restart.
+
+Landlock does not stop a process with the capabilities that inspect or administer the system, so the thread also drops those. Root can still read a disk's device file.
+
+**What remains.** Landlock does not cover modes and timestamps, and the right to create the socket beside the keys extends to the data directory below. So a malicious application can
+still make its own node fail to open a file. Outside the shipped unit it can edit other files of its user, such as a shell's profile. `bench` does not confine, since its keys are temporary.
+
+**Cost.** A kernel with Landlock, a new `SystemCallFilter=` in the unit, and no `sudo` in `command`. The rules are built once for each start of the child.
+
+**Test.** `child_can_neither_read_the_secrets_nor_change_the_node` runs 27 attempts in a node's child.
