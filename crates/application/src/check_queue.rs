@@ -119,7 +119,7 @@ impl CheckQueue {
 
     /// Returns up to `max_count` checks, in equal numbers from the next clients. The caller must pass them to
     /// [`finish_checks`](Self::finish_checks) before any Commit.
-    pub fn start_checks(&mut self, max_count: usize, block_interval: Duration) -> Vec<Check> {
+    pub fn start_checks(&mut self, max_count: usize) -> Vec<Check> {
         let (later, earlier) = (
             self.scheduled.range((Excluded(self.last_client), Unbounded)),
             self.scheduled.range(..=self.last_client),
@@ -137,7 +137,7 @@ impl CheckQueue {
                     let id = submission.id;
                     let is_new = !self.mempool.contains(&id) && !request.executed_ids.contains(&id);
                     if checks.len() == max_length
-                        || (is_new && !self.mempool.has_room(client_id, own_usage, all_usage, block_interval))
+                        || (is_new && !self.mempool.has_room(client_id, own_usage, all_usage))
                     {
                         break 'turn;
                     }
@@ -219,7 +219,7 @@ impl CheckQueue {
                 self.scheduled.remove(&client_id);
                 return;
             };
-            if request.unchecked.is_empty() || includes_prefix || client.paused_since.is_some() {
+            if request.unchecked.is_empty() || includes_prefix {
                 self.parts.extend(request.take_part());
             }
             let Some(request) = client.requests.pop_front_if(|request| !request.has_unforwarded()) else {
@@ -271,6 +271,14 @@ impl CheckQueue {
         }
     }
 
+    /// Forwards the checked parts of unfinished requests. Only a block ends the rechecks of a transaction, so it must not
+    /// wait long for the rest of its request.
+    pub fn forward_prefixes(&mut self) {
+        for client_id in Vec::from_iter(self.clients.keys().copied()) {
+            self.forward_requests(client_id, true);
+        }
+    }
+
     /// Takes the pool's `outcomes` for a [`Part`]. Returns the ids that the pool must evict.
     pub fn record_outcomes(
         &mut self,
@@ -282,11 +290,10 @@ impl CheckQueue {
         let request =
             retired.as_mut().or_else(|| self.clients.get_mut(&client_id)?.find_request(request_number));
         let removed_ids = request.expect("a part has a request").record_outcomes(outcomes, &mut self.mempool);
-        let has_more_parts = retired.is_none();
         retired.into_iter().for_each(|request| self.retire_request(request));
         match outcomes.iter().find(|outcome| matches!(outcome, Outcome::Refused(_))) {
             Some(&refusal) => self.refuse_requests(client_id, 0, &Ok(refusal)),
-            None => self.forward_requests(client_id, has_more_parts),
+            None => self.forward_requests(client_id, false),
         }
         removed_ids
     }
@@ -307,9 +314,5 @@ impl CheckQueue {
             }
         }
         self.scheduled = self.clients.keys().copied().collect();
-        // Only a block ends the rechecks of a transaction, so a checked one must not wait for the rest of its request.
-        for client_id in self.scheduled.clone() {
-            self.forward_requests(client_id, true);
-        }
     }
 }

@@ -25,13 +25,14 @@ use crate::{
     shared::Shared,
 };
 
-/// The time between two searches for timeouts.
+/// The time between two searches for timeouts, and for checked transactions that wait for the rest of their request.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Forwards checked transactions, takes the pool's outcomes and applies the timeouts, in any state of the application.
 pub(crate) async fn serve_submissions(shared: &Shared) -> Infallible {
     let (mut replies, mut status, mut scans) =
         (JoinSet::new(), shared.status.subscribe(), interval(SCAN_INTERVAL));
+    shared.check_queue.lock().mempool.block_interval = shared.node.get_block_interval();
     scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let is_ready = status.borrow_and_update().is_ready();
@@ -55,7 +56,11 @@ pub(crate) async fn serve_submissions(shared: &Shared) -> Infallible {
                 let removed_ids = shared.check_queue.lock().record_outcomes(client, request_number, &outcomes);
                 removed_ids.into_iter().for_each(|id| shared.node.evict_transaction(id));
             }
-            _ = scans.tick(), if has_waiting_requests => shared.check_queue.lock().refuse_overdue(Instant::now()),
+            _ = scans.tick(), if has_waiting_requests => {
+                let mut queue = shared.check_queue.lock();
+                queue.refuse_overdue(Instant::now());
+                queue.forward_prefixes();
+            }
         }
     }
 }
@@ -66,7 +71,7 @@ pub(crate) async fn serve_checks(
     connection: &mut Connection,
 ) -> Result<Infallible, Failure> {
     let mut status = shared.status.subscribe();
-    let (max_count, block_interval) = (status.borrow().max_pending_checks, shared.node.get_block_interval());
+    let max_count = status.borrow().max_pending_checks;
     loop {
         let guard = check_lock.lock().await;
         let is_ready = status.borrow_and_update().is_ready();
@@ -86,7 +91,7 @@ pub(crate) async fn serve_checks(
             let rejected_ids = shared.check_queue.lock().mempool.record_rechecks(verdicts, duration);
             rejected_ids.into_iter().for_each(|id| shared.node.evict_transaction(id));
         } else if can_check && has_clients {
-            let checks = shared.check_queue.lock().start_checks(max_count, block_interval);
+            let checks = shared.check_queue.lock().start_checks(max_count);
             let submissions = checks.iter().filter(|check| check.is_new).map(|check| &check.submission);
             let verdicts = send_checks(shared, connection, submissions, CheckTxType::New).await?;
             shared.check_queue.lock().finish_checks(checks, verdicts, start_time.elapsed());

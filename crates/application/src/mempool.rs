@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, HashMap, VecDeque, hash_map},
     mem,
+    ops::Add,
     time::Duration,
 };
 
@@ -27,6 +28,17 @@ const LIGHT_FRACTION: f64 = 0.125;
 pub(crate) struct Usage {
     entry_count: usize,
     byte_count: usize,
+}
+
+impl Add for Usage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            entry_count: self.entry_count + other.entry_count,
+            byte_count: self.byte_count + other.byte_count,
+        }
+    }
 }
 
 impl Usage {
@@ -68,6 +80,7 @@ struct Entry {
 /// It outlasts a restart of the application.
 #[derive(Default)]
 pub(crate) struct Mempool {
+    pub block_interval: Duration,
     /// Each id is either in `checked` or in `stale`.
     entries: HashMap<Hash, Entry, IdHasher>,
     /// The transactions in the application's check state. They precede those in `stale`.
@@ -78,6 +91,8 @@ pub(crate) struct Mempool {
     owner_counts: HashMap<Hash, u32, IdHasher>,
     total_usage: Usage,
     client_usages: BTreeMap<ClientId, Usage>,
+    /// The entries that the last block had.
+    executed_count: usize,
     pub new_check_cost: CheckCost,
     recheck_cost: CheckCost,
     /// Whether the check state may have a transaction that the pool lacks.
@@ -121,28 +136,25 @@ impl Mempool {
 
     /// Whether `client` may add an entry after the checks in flight: `own_checks` of its own, and `all_checks` in all.
     ///
-    /// Rechecks precede new checks, so a mempool whose rechecks fill `block_interval` would block every client.
-    pub fn has_room(
-        &self,
-        client: ClientId,
-        own_checks: Usage,
-        all_checks: Usage,
-        block_interval: Duration,
-    ) -> bool {
+    /// Rechecks precede new checks, so a mempool whose rechecks fill the block interval would block every client.
+    pub fn has_room(&self, client: ClientId, own_checks: Usage, all_checks: Usage) -> bool {
         // Small batches and pauses inflate either mean.
         let means = [self.new_check_cost.get_mean(), self.recheck_cost.get_mean()];
         let entry_fraction = means.into_iter().flatten().min().unwrap_or_default().as_secs_f64()
-            / (RECHECK_FRACTION * block_interval.as_secs_f64());
-        let compute_fraction = |usage: Usage, checks: Usage| {
-            let byte_fraction = (usage.byte_count + checks.byte_count) as f64 / MAX_MEMPOOL_BYTES as f64;
-            byte_fraction.max((usage.entry_count + checks.entry_count) as f64 * entry_fraction)
+            / (RECHECK_FRACTION * self.block_interval.as_secs_f64());
+        let compute_fraction = |usage: Usage| {
+            (usage.byte_count as f64 / MAX_MEMPOOL_BYTES as f64)
+                .max(usage.entry_count as f64 * entry_fraction)
         };
-        if compute_fraction(self.total_usage, all_checks) < 1.0 - LIGHT_FRACTION {
+        let total_usage = self.total_usage + all_checks;
+        // The next block is expected to remove as many entries as the last one, and those need no recheck.
+        let entry_count = total_usage.entry_count.saturating_sub(self.executed_count);
+        if compute_fraction(Usage { entry_count, ..total_usage }) < 1.0 - LIGHT_FRACTION {
             return true;
         }
         let own_usage = self.client_usages.get(&client).copied().unwrap_or_default();
-        compute_fraction(own_usage, own_checks) * ((self.client_usages.len() + 1) as f64) < LIGHT_FRACTION
-            && self.total_usage.byte_count + all_checks.byte_count < MAX_MEMPOOL_BYTES
+        compute_fraction(own_usage + own_checks) * ((self.client_usages.len() + 1) as f64) < LIGHT_FRACTION
+            && total_usage.byte_count < MAX_MEMPOOL_BYTES
     }
 
     /// Records that CheckTx has accepted `submission`. Unless `has_owner`, the entry is withdrawn. Otherwise the caller
@@ -195,13 +207,15 @@ impl Mempool {
         }
     }
 
-    /// Call it when the application has reset its check state. Drops the entries that expire by `slot_time_ms`.
+    /// Call it when the application has reset its check state. Drops the entries that expire before the next slot,
+    /// which the API reports as `expired`.
     fn restart_recheck(&mut self) {
+        let next_slot_time_ms = self.slot_time_ms + self.block_interval.as_millis() as u64;
         let mut ids = mem::take(&mut self.checked);
         ids.append(&mut self.stale);
         ids.retain(|id| {
             let is_retained = self.entries.get(id).is_some_and(|entry| {
-                entry.submission.transaction.expires_at_ms > self.slot_time_ms && !self.is_withdrawn(entry)
+                entry.submission.transaction.expires_at_ms >= next_slot_time_ms && !self.is_withdrawn(entry)
             });
             if !is_retained {
                 self.remove_entry(id);
@@ -222,7 +236,9 @@ impl Mempool {
 
     /// Removes the transactions of a committed block, the withdrawn ones, and those that no later block can include.
     pub fn apply_commit(&mut self, input: &ApplicationBlock) {
+        let entry_count = self.entries.len();
         input.block.transaction_ids.iter().for_each(|id| self.remove_entry(id));
+        self.executed_count = entry_count - self.entries.len();
         (self.commit_count, self.slot_time_ms) = (self.commit_count + 1, input.slot_time_ms);
         self.restart_recheck();
     }

@@ -125,6 +125,17 @@ fn nonce_of_a_refused_transaction_is_not_reported_as_used() {
 }
 
 #[test]
+fn transaction_that_expires_before_the_next_slot_frees_its_nonce() {
+    let (node, mock) = start_node();
+    let next_slot_time_ms = GENESIS_TIME_MS + 2 * BLOCK_INTERVAL_MS;
+    for (payload, expires_at_ms) in [("0", next_slot_time_ms), ("1", next_slot_time_ms - 1)] {
+        node.check_transaction(&Transaction { expires_at_ms, ..create_transaction(payload) }).unwrap();
+    }
+    assert_eq!(list_rechecks(&node, &mock), ["0"]);
+    assert_eq!(node.check_transaction(&create_transaction("1")), Ok(2));
+}
+
+#[test]
 fn rejection_waits_for_the_blocks_that_could_be_final_and_keeps_the_order() {
     let (node, mock) = start_node();
     let pool = Pool::attach(&node);
@@ -161,22 +172,12 @@ fn reconnection_to_the_same_process_evicts_nothing() {
 }
 
 #[test]
-fn commit_forwards_the_checked_part_of_a_request_and_no_part_follows_a_refusal() {
+fn checked_part_of_a_request_is_forwarded_and_no_part_follows_a_refusal() {
     let (node, mock) =
         start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = Some(2));
     let pool = Pool::attach(&node);
-    mock.inject_fault("New 1", Fault::Block);
-    let requests = [start_request(&node, 0, &["0", "1", "2", "3"]), start_request(&node, 0, &["4"])];
-    mock.wait_for_call("New 1");
     mock.inject_fault("New 3", Fault::Block);
-    store_block(&node, &[]);
-    mock.wait_for_call("FinalizeBlock 1");
-    // The Commit must be waiting for the lock when the first batch ends.
-    while !node.application.has_results(1).unwrap() {
-        thread::sleep(Duration::from_millis(10));
-    }
-    thread::sleep(Duration::from_millis(300));
-    mock.resume();
+    let requests = [start_request(&node, 0, &["0", "1", "2", "3"]), start_request(&node, 0, &["4"])];
     let reply = pool.expect_part(&["0", "1"]);
     mock.wait_for_call("New 3");
     reply.send(vec![Accepted, REFUSED]).unwrap();
