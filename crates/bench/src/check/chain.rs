@@ -19,7 +19,10 @@ use crate::{
 
 /// Every certificate verifies against the genesis and the recorded handovers, and proves the level of its stream.
 pub(super) fn check_certificates(recording: &Recording, violations: &mut Violations) {
-    let verifier = match Verifier::new(&recording.get_header().genesis) {
+    // The harness has created this genesis, and records only the keys that verify certificates.
+    let genesis = &recording.get_header().genesis;
+    let vote_keys = genesis.validators.iter().map(|validator| validator.vote_key).collect();
+    let verifier = match Verifier::from_trusted_keys(genesis.chain_id, &genesis.group_key, vote_keys) {
         Ok(verifier) => verifier,
         Err(error) => return violations.add("P2", format!("the genesis is invalid: {error}")),
     };
