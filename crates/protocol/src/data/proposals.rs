@@ -81,7 +81,7 @@ impl Proposals {
     }
 
     /// The assemblies that may decide the vote in `view`.
-    fn iter_assemblies(&self, view: View) -> impl Iterator<Item = &Assembly> {
+    pub(super) fn iter_assemblies(&self, view: View) -> impl Iterator<Item = &Assembly> {
         let assemblies = self.assemblies.range(get_keys(view));
         assemblies.filter(|(key, _)| !self.early.contains(key)).map(|(_, assembly)| assembly)
     }

@@ -26,7 +26,7 @@ pub struct BatchHeader {
     pub id: BatchId,
     /// Selects the roles.
     pub view: View,
-    /// All transactions of earlier batches are final or expired.
+    /// No transaction of this or a later batch must wait for those of the batches before `first_open`.
     pub first_open: Sequence,
     /// Whether a proposer must wait until a quorum has acknowledged this batch and the earlier ones.
     pub is_limited: bool,

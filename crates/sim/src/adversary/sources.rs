@@ -15,6 +15,8 @@ use crate::{MILLISECOND, config::GENESIS_TIME_MS};
 
 /// Above the sequences of the Byzantine process itself.
 const FIRST_SEQUENCE: u64 = 1 << 62;
+/// The length of the gap of [`SourceTactic::UnevenFill`].
+const GAP_LENGTH: u64 = 1 << 32;
 /// No validator relays one stripe of this size, so only its recipients hold the batch.
 const PAYLOAD_BYTES: usize = 60_000;
 
@@ -30,6 +32,8 @@ pub enum SourceTactic {
     Flooding,
     /// Takes transactions, passes none on, and claims that its lane is limited.
     FalseLimit,
+    /// Fills the memory of half of the validators with batches behind a gap, and sends usable ones to the other half.
+    UnevenFill,
 }
 
 impl SourceTactic {
@@ -63,7 +67,9 @@ impl Adversary {
         let header = BatchHeader {
             id,
             view,
-            first_open: if self.tactics.sources == SourceTactic::Flooding {
+            first_open: if self.tactics.sources == SourceTactic::Flooding
+                || id.sequence >= FIRST_SEQUENCE + GAP_LENGTH
+            {
                 FIRST_SEQUENCE
             } else {
                 id.sequence
@@ -94,14 +100,16 @@ impl Adversary {
             (FIRST_SEQUENCE + self.batch_count, ValidatorIndex::iter_all(self.keys.schemes.len()));
         self.batch_count += 1;
         let groups: Vec<Vec<_>> = match tactic {
-            SourceTactic::Equivocation => {
+            SourceTactic::Equivocation | SourceTactic::UnevenFill => {
                 <[_; 2]>::from(validators.partition(|index| index.0 % 2 == 0)).into()
             }
             SourceTactic::FalseTips => vec![self.schedule.iter_candidates(view + 1).take(1).collect()],
             _ => vec![validators.collect()],
         };
         for sender in self.byzantine.clone() {
-            for recipients in &groups {
+            for (recipients, group_index) in groups.iter().zip(0..) {
+                let sequence =
+                    sequence + if tactic == SourceTactic::UnevenFill { group_index * GAP_LENGTH } else { 0 };
                 let batch = self.build_batch(BatchId { source: sender, sequence }, view, now_us);
                 let tip = Message::Lane(LaneMessage::Tip { quorum_tip: sequence, limited_tip: 0 });
                 for (delay_us, message) in [(0, batch), (MILLISECOND, tip)] {

@@ -1,11 +1,14 @@
 //! The order of transactions, faulty sources, and the pace of the lanes.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::RngExt;
 use tiercert_network::testing::{ExcessPolicy, Path};
 use tiercert_protocol::{Acknowledgement, BatchId, BlockId, LaneEntry, LaneMessage, Message, Segment};
-use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics};
+use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, SourceTactic, Tactics, Violation};
 use tiercert_types::{
     Height, Level, NotReadyReason, Parameters, Refusal, Statement, Transaction, ValidatorIndex, View,
     development::Faults,
@@ -280,7 +283,7 @@ fn sources_of_a_large_set_get_acknowledgements_from_few_validators() {
             _ => None,
         });
         run.apply_load(&[Sender::new(0..120, 2_600_000, MEDIUM_BYTES)], 4)?;
-        let combiners = std::collections::BTreeSet::from_iter(relaying.take());
+        let combiners = BTreeSet::from_iter(relaying.take());
         assert!((6..=18).contains(&combiners.len()), "{combiners:?} pass on acknowledgements for 6 shards");
         run.check_finality(&Vec::from_iter(0..120))?;
         run.finish_without_refusal(1500)
@@ -403,4 +406,101 @@ fn sources_that_flood_their_lanes_cost_few_slots() {
 #[test]
 fn sources_that_claim_a_limit_and_pass_nothing_on_are_replaced() {
     check_faulty_sources(SourceTactic::FalseLimit, 0, 0);
+}
+
+/// The voters of one half have no room for the batches that the proposers of the other half name.
+#[test]
+fn sources_that_fill_the_memory_of_half_of_the_voters_cost_few_slots() {
+    run_trials(2, |trial| {
+        let mut config = Config { regions: vec![0, 0, 0, 0, 1, 1, 1], ..build_config(7, &[4]) };
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run::start(trial, config, None)?;
+        run.simulation.set_tactics(Tactics { sources: SourceTactic::UnevenFill, ..Tactics::default() });
+        run.simulation.run_for(10 * SECOND)?;
+        let observers = list_others(&run.simulation, &[4]);
+        let rounds = measure_rounds(&mut run.simulation, &observers, 15 * SECOND)?;
+        run.trial.record_figure("missed slots of 30", rounds.missed_slot_count as u64, 6);
+        run.simulation.finish()
+    });
+}
+
+/// A payload of 8 bytes takes five times as much of a voter's memory as of a block.
+#[test]
+fn overload_of_tiny_payloads_keeps_finality_and_fills_small_blocks() {
+    run_trials(2, |trial| {
+        let mut config = Config { delays_ms: vec![vec![1; 3]; 3], ..Config::new(9) };
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run::start(trial, config, None)?;
+        // Three times the capacity, which is 13,107 transactions a second.
+        let senders = Vec::from_iter((0..9).map(|entry| Sender::new([entry], 35_000, 8..=8)));
+        let bytes_per_second = run.apply_load(&senders, 10)?;
+        run.trial.record_figure(
+            "bytes per second below 200,000",
+            200_000u64.saturating_sub(bytes_per_second),
+            0,
+        );
+        run.check_finality(&Vec::from_iter(0..9))?;
+        run.finish().map(drop)
+    });
+}
+
+/// Returns the bytes of the batches that the sources send while no vote and no true acknowledgement arrives. The
+/// combiners, or else all other validators, acknowledge for everyone: each batch, or `is_once` all future ones of a lane.
+fn measure_forged_window(is_combiner: bool, is_once: bool) -> Result<u64, Violation> {
+    let mut config = Config { min_rule_size: 500, ..Config::new(24) };
+    config.parameters.redundancy = 3;
+    let mut simulation = start_cluster(config)?;
+    let combiners = get_diagnostics(&simulation, 0).roles.combiners;
+    let forgers =
+        Vec::from_iter((0..24).filter(|index| combiners.contains(index) == is_combiner).map(ValidatorIndex));
+    let batches = record_messages(&mut simulation, |_, message| match message {
+        Message::Lane(LaneMessage::Stripes(stripes)) => {
+            Some((stripes.batch.header.id, u64::from(stripes.batch.header.layout.body_bytes)))
+        }
+        _ => None,
+    });
+    simulation.network.filter = Some(Box::new(|message| {
+        !matches!(
+            message,
+            Message::Lane(LaneMessage::Acknowledgements(_)) | Message::Vote { .. } | Message::Votes(_)
+        )
+    }));
+    let (mut sizes, mut sources) = (BTreeMap::new(), BTreeSet::new());
+    for step in 0..300 {
+        let transaction = simulation.create_transaction(30_000, LIFETIME_MS);
+        simulation.submit(step % 24, &transaction);
+        simulation.run_for(5 * MILLISECOND)?;
+        for (id, _) in batches.take().into_iter().filter(|&(id, size)| sizes.insert(id, size).is_none()) {
+            // A source checks its window after each message, also after an empty one.
+            let forged_count = if is_once && !sources.insert(id.source) { 0 } else { 24 };
+            let id = if is_once { BatchId { sequence: u64::MAX, ..id } } else { id };
+            let forged = ValidatorIndex::iter_all(forged_count).map(|validator| Acknowledgement {
+                validator,
+                id,
+                repair_wait_us: 0,
+            });
+            let message = Message::Lane(LaneMessage::Acknowledgements(forged.collect()));
+            forgers.iter().for_each(|&forger| {
+                simulation.deliver_message(forger, id.source.as_usize(), message.clone())
+            });
+        }
+    }
+    Ok(sizes.values().sum())
+}
+
+#[test]
+fn only_combiners_acknowledge_for_their_shard_and_only_batches_that_were_sent() -> TestResult {
+    // The first windows hold less. The clients submit 9 MB.
+    const MAX_CLOSED_BYTES: u64 = 1_500_000;
+    let sent_bytes = [
+        measure_forged_window(true, false)?,
+        measure_forged_window(false, false)?,
+        measure_forged_window(true, true)?,
+    ];
+    assert_eq!(
+        sent_bytes.map(|byte_count| byte_count > MAX_CLOSED_BYTES),
+        [true, false, false],
+        "{sent_bytes:?}"
+    );
+    Ok(())
 }

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{ValidatorIndex, View};
 
 use super::store::Store;
 use crate::{
     message::{Acknowledgement, BatchId, LaneMessage, Message},
-    overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
+    overlay::{
+        context::Context,
+        outbox::Outbox,
+        roles::{LARGE_SET_SIZE, Roles},
+    },
 };
 
 /// The part of the time for which the acknowledged bytes may occupy the disk. Voters sync them within the round.
@@ -16,6 +20,8 @@ const SYNC_PERCENT: u64 = 40;
 const INTERVAL_US: u64 = 20_000;
 /// One faulty combiner then hides no acknowledgement.
 const COMBINER_COUNT: usize = 2;
+/// Only this many members, the combiners and one standby, may speak for a shard. A faulty one can forge all its acknowledgements.
+const CANDIDATE_COUNT: usize = 3;
 
 #[derive(Default)]
 pub struct Acknowledger {
@@ -33,9 +39,22 @@ pub fn uses_combiners(context: &Context) -> bool {
     context.config.topology.rule_size >= LARGE_SET_SIZE
 }
 
+fn get_candidates(shard: usize, roles: &Roles) -> &[ValidatorIndex] {
+    let members = &roles.shards[shard].combiners;
+    &members[..CANDIDATE_COUNT.min(members.len())]
+}
+
 /// The members of this validator's shard that pass on acknowledgements.
 pub fn list_combiners(context: &Context) -> Vec<ValidatorIndex> {
-    context.select(&context.get_current_roles().shards[context.config.shard].combiners, 0, COMBINER_COUNT)
+    context.select(get_candidates(context.config.shard, &context.get_current_roles()), 0, COMBINER_COUNT)
+}
+
+/// Whether `sender` may pass on the acknowledgements of its shard, whose members may be one view from `view`.
+pub fn is_candidate(sender: ValidatorIndex, view: View, context: &Context) -> bool {
+    let shard = context.config.topology.get_shard(sender);
+    [view, view.saturating_sub(1), view + 1]
+        .into_iter()
+        .any(|view| get_candidates(shard, &context.get_roles(view)).contains(&sender))
 }
 
 impl Acknowledger {

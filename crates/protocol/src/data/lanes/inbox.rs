@@ -100,6 +100,7 @@ impl Inbox {
     /// Iterates over the weight and the entries of each stream that a child of `parent` may take. The streams of one owner
     /// divide its weight.
     pub fn iter_streams(&self, parent: &Block, chain: &Chain) -> impl Iterator<Item = (usize, &[LaneEntry])> {
+        // ORDER: the branch of the base has what the stream omits.
         let is_usable = |stream: &&Stream| stream.base.is_none_or(|base| extends_base(parent, base, chain));
         let (streams, mut stream_counts) =
             (Vec::from_iter(self.streams.values().filter(is_usable)), BTreeMap::<_, usize>::new());

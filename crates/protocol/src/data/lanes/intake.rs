@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tiercert_types::{Block, ClientId, ValidatorIndex};
+use tiercert_types::{Block, ValidatorIndex};
 
 use super::{
     cuts::Cuts,
@@ -19,7 +19,6 @@ use super::{
 use crate::{
     chain::Chain,
     data::{
-        fair_queue::FairQueue,
         pool::{Entry, EntryId, Pool},
         recent_bytes::RecentBytes,
     },
@@ -45,7 +44,9 @@ const LARGE_SET_FAILURE_COUNT: usize = 2;
 #[derive(Default)]
 struct Stream {
     sender: StreamSender,
-    unsent: FairQueue<ClientId, EntryId>,
+    /// The entries that wait to be sent, each with its weight, and the sum of those.
+    unsent: VecDeque<(EntryId, usize)>,
+    unsent_bytes: usize,
     /// The weights of the entries that the source has not taken, and their sum.
     untaken_weights: VecDeque<usize>,
     untaken_bytes: usize,
@@ -105,7 +106,11 @@ impl Intake {
     }
 
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry, context: &Context) {
-        self.stream.unsent.push(entry.client, compute_weight(entry, context), entry_id);
+        let (stream, weight) = (&mut self.stream, compute_weight(entry, context));
+        // ORDER: that of the pool, also between clients, since one client may resend what another has submitted.
+        debug_assert!(stream.unsent.back().is_none_or(|&(last_id, _)| last_id < entry_id));
+        stream.unsent.push_back((entry_id, weight));
+        stream.unsent_bytes += weight;
     }
 
     fn compute_window_bytes(&mut self, context: &Context) -> usize {
@@ -120,7 +125,7 @@ impl Intake {
     pub fn has_credit(&mut self, context: &Context) -> bool {
         let is_limited = context.now.monotonic_us < self.stream.limited_until_us;
         let extra_bytes = if is_limited { 0 } else { get_own_min_bytes(context) };
-        let backlog_bytes = self.stream.untaken_bytes + self.stream.unsent.get_total_bytes();
+        let backlog_bytes = self.stream.untaken_bytes + self.stream.unsent_bytes;
         self.source.is_some() && backlog_bytes < self.compute_window_bytes(context) + extra_bytes
     }
 
@@ -236,6 +241,7 @@ impl Intake {
             // The wall clock orders the streams of a restarted validator after its earlier ones.
             let stream_id = context.now.wall_us.max(self.stream.sender.stream_id + 1);
             self.stream = Stream { sender: StreamSender::new(stream_id), ..Stream::default() };
+            // ORDER: a new stream starts with the whole pool.
             pool.iter().for_each(|(entry_id, entry)| self.add_entry(entry_id, entry, context));
         }
     }
@@ -276,10 +282,10 @@ impl Intake {
         }
         let mut entries = Vec::new();
         while stream.untaken_bytes < window_bytes
-            && let Some((_, entry_id)) = stream.unsent.pop()
+            && let Some((entry_id, weight)) = stream.unsent.pop_front()
         {
+            stream.unsent_bytes -= weight;
             if let Some(entry) = pool.get_entry(entry_id) {
-                let weight = compute_weight(entry, context);
                 stream.untaken_weights.push_back(weight);
                 stream.untaken_bytes += weight;
                 stream.progress.record_sent(entry_id, context);

@@ -1,10 +1,10 @@
 //! Checks the messages of peers, and passes each to its part of the lanes.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use tiercert_types::{MAX_PAYLOAD_BYTES, ValidatorIndex};
 
-use super::{Lanes, publisher::get_max_batch_bytes, stream::sum_cost_us};
+use super::{Lanes, acknowledger::is_candidate, publisher::get_max_batch_bytes, stream::sum_cost_us};
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     data::sources::is_source,
@@ -86,7 +86,7 @@ impl Lanes {
                 }
             }
             LaneMessage::Acknowledgements(acknowledgements) => {
-                self.needs_pass |= self.handle_acknowledgements(sender, acknowledgements, context);
+                self.needs_pass |= self.handle_acknowledgements(sender, acknowledgements, chain, context);
             }
             LaneMessage::Tip { quorum_tip, limited_tip } => {
                 self.store.record_tip(sender, quorum_tip, limited_tip)
@@ -96,21 +96,25 @@ impl Lanes {
         0
     }
 
-    /// A validator speaks for itself, and in a large set for its shard.
+    /// A validator speaks for itself, and a combiner of a large set for its shard, but not for future batches.
     fn handle_acknowledgements(
         &mut self,
         sender: ValidatorIndex,
         acknowledgements: Vec<Acknowledgement>,
+        chain: &Chain,
         context: &Context,
     ) -> bool {
         let (config, topology, window) =
             (&context.config, &context.config.topology, &mut self.source.publisher.window);
         let (is_relayed, mut needs_pass) = (super::uses_combiners(context), false);
+        let is_combiner = LazyCell::new(|| is_candidate(sender, chain.get_view(), context));
         for acknowledgement @ Acknowledgement { validator, id, .. } in acknowledgements {
             let is_authorized = validator == sender
                 || (is_relayed
                     && validator.as_usize() < config.validator_count
-                    && topology.get_shard(validator) == topology.get_shard(sender));
+                    && topology.get_shard(validator) == topology.get_shard(sender)
+                    && window.is_sent(id.sequence)
+                    && *is_combiner);
             if is_authorized && id.source == config.index {
                 window.insert_acknowledgement(acknowledgement);
             } else if is_relayed
@@ -156,17 +160,27 @@ impl Lanes {
         outbox.send(recipients, Message::Lane(LaneMessage::Equivocation(batches)));
     }
 
-    fn needs_batch(&self, header: &BatchHeader, chain: &Chain, context: &Context) -> bool {
-        let (BatchHeader { id, view, layout, .. }, current_view) = (header, chain.get_view());
-        let is_recent =
-            (current_view.saturating_sub(MAX_BATCH_AGE_VIEWS)..=current_view + VIEW_WINDOW).contains(view);
-        // The gas can add two thirds. A correct source can send a larger batch while `max_block_bytes` is being lowered.
-        layout.body_bytes as usize
-            <= 2 * (get_max_batch_bytes(context)
-                + MAX_PAYLOAD_BYTES.min(context.config.parameters.max_block_bytes))
+    /// Whether a current source has signed `header`, and its lane has room.
+    fn is_regular_batch(&self, header: &BatchHeader, chain: &Chain, context: &Context) -> bool {
+        let (BatchHeader { id, view, .. }, current_view) = (header, chain.get_view());
+        (current_view.saturating_sub(MAX_BATCH_AGE_VIEWS)..=current_view + VIEW_WINDOW).contains(view)
+            && is_source(id.source, &context.get_roles(*view), &context.config.topology)
             && self.store.has_room_for(header, context)
-            && (self.cuts.is_queried(*id)
-                || (is_recent && is_source(id.source, &context.get_roles(*view), &context.config.topology)))
+    }
+
+    fn needs_batch(&self, header: &BatchHeader, is_regular: bool, context: &Context) -> bool {
+        let (BatchHeader { id, layout, .. }, config) = (header, &context.config);
+        // The gas can add two thirds. A correct source can send a larger batch while `max_block_bytes` is being lowered.
+        let max_bytes =
+            2 * (get_max_batch_bytes(context) + MAX_PAYLOAD_BYTES.min(config.parameters.max_block_bytes));
+        // ORDER: after a restart with the clock set back, an earlier batch of this validator would settle its open ones.
+        let is_beyond_own_lane = id.source == config.index
+            && id.sequence >= self.source.publisher.get_next_sequence(&self.store, context);
+        layout.body_bytes as usize <= max_bytes
+            && !is_beyond_own_lane
+            && (is_regular
+                || self.store.is_reserved(*id)
+                || (self.cuts.is_queried(*id) && self.store.has_room_for(header, context)))
     }
 
     fn handle_stripes(
@@ -182,7 +196,8 @@ impl Lanes {
             self.handle_equivocation(sender, [other.signed.clone(), message.batch], context, outbox);
             return false;
         }
-        if held.is_none() && !self.needs_batch(header, chain, context) {
+        let is_regular = held.is_none() && self.is_regular_batch(header, chain, context);
+        if held.is_none() && !self.needs_batch(header, is_regular, context) {
             return false;
         }
         let is_authentic = (held.is_some() || self.verifier.verify_batch(&message.batch))
@@ -203,7 +218,7 @@ impl Lanes {
             self.acknowledger.acknowledge_batch(tip, &self.store, context);
             needs_pass = true;
         }
-        self.store.handle_stripes(sender, message, context, outbox);
+        self.store.handle_stripes(sender, message, is_regular, context, outbox);
         needs_pass
     }
 }

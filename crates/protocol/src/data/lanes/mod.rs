@@ -8,6 +8,13 @@
 //!
 //! A *lane* is the sequence of one source's batches. Nothing here affects safety: a block is validated, stored and
 //! fetched as if its body had arrived whole.
+//!
+//! # Order
+//!
+//! Each hop passes on a *prefix*: pending transactions of an entry validator in the order of its pool, from the oldest
+//! on and without a gap. Any merge of prefixes that keeps the first copy of each transaction is a prefix again. So **a gap
+//! ends a stream, an offer or a lane, and the next one starts at the oldest pending transaction.** Comments that begin
+//! with `ORDER:` mark the lines that keep this rule.
 
 mod acknowledger;
 mod bases;
@@ -48,6 +55,7 @@ use self::{
     sync_rate::SyncRate,
 };
 use super::{
+    assembly::Assembly,
     pool::Pool,
     proposals::{Arrival, Proposals},
     sources::{is_source, iter_sources, list_relay_peers},
@@ -126,8 +134,10 @@ impl Lanes {
             assembly.get_awaited_cut().filter(|_| is_needed)
         });
         let named_ids = BTreeSet::from_iter(cuts.flat_map(|cut| &cut.parts).map(|part| part.id));
-        for id in self.store.poll_batches(&named_ids, chain, context, outbox) {
-            let batch = self.store.get_batch(id).expect("a completed batch is held");
+        let current_cuts = proposals.iter_assemblies(chain.get_view()).filter_map(Assembly::get_awaited_cut);
+        self.store.reserved_ids = current_cuts.flat_map(|cut| &cut.parts).map(|part| part.id).collect();
+        let completed_ids = self.store.poll_batches(&named_ids, chain, context, outbox);
+        for batch in completed_ids.into_iter().filter_map(|id| self.store.get_batch(id)) {
             proposals.record_spread(&batch.assembly, context);
         }
         self.cuts.is_behind = false;
@@ -188,12 +198,14 @@ impl Lanes {
     ) -> Selection<'_> {
         let (config, topology) = (&context.config, &context.config.topology);
         let (pending_ids, index) = (PendingIds::new(chain, parent.hash), chain.read_transaction_index());
-        let is_eligible = |&Candidate { id, expires_at_ms, encoded_size, .. }: &Candidate| {
-            is_includable(expires_at_ms, slot_time_ms)
+        let is_pending = |&Candidate { id, expires_at_ms, encoded_size, .. }: &Candidate| {
+            expires_at_ms >= slot_time_ms
                 && encoded_size <= config.parameters.max_block_bytes
                 && !pending_ids.contains(id)
                 && index.get_height(id, expires_at_ms).is_none()
         };
+        // ORDER: a late block of a long slot may not yet hold a transaction with a distant expiry, which then ends its feed.
+        let is_due = |candidate: &Candidate| is_includable(candidate.expires_at_ms, slot_time_ms);
         let streams = Vec::from_iter(self.inbox.iter_streams(parent, chain).map(|(weight, entries)| {
             (weight, Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction)), entries)
         }));
@@ -206,15 +218,26 @@ impl Lanes {
                 .iter_available(self.store.get_pull_delay_us(context), context)
                 .flat_map(Candidate::iter_open);
             let weight = topology.get_mean_region_size();
-            feeds.push(Feed { weight, candidates: candidates.filter(is_eligible).collect() });
+            feeds.push(Feed {
+                weight,
+                candidates: candidates.filter(is_pending).take_while(is_due).collect(),
+            });
         }
         for (weight, ids, entries) in &streams {
             let candidates = ids.iter().zip(*entries).map(|(id, entry)| Candidate::from_offer(id, entry));
-            feeds.push(Feed { weight: *weight, candidates: candidates.filter(is_eligible).collect() });
+            feeds.push(Feed {
+                weight: *weight,
+                candidates: candidates.filter(is_pending).take_while(is_due).collect(),
+            });
         }
         let (max_inline_bytes, max_work) =
             (self.get_max_inline_bytes(context), limit_work(max_work, context));
-        select_transactions(feeds, BlockLimits { max_bytes, max_inline_bytes, max_work }, &self.store)
+        select_transactions(
+            feeds,
+            BlockLimits { max_bytes, max_inline_bytes, max_work },
+            &self.store,
+            context,
+        )
     }
 
     /// A validator whose syncs are too slow replaces no other in a quorum, unless smaller blocks would shorten them.

@@ -54,6 +54,13 @@ impl Publisher {
         self.window.get_full_batch_bytes(context).min(get_max_batch_bytes(context))
     }
 
+    /// The wall clock orders the batches of a restarted source after its earlier ones.
+    pub fn get_next_sequence(&self, store: &Store, context: &Context) -> Sequence {
+        let min_sequence = store.get_lane(context.config.index).map_or(0, |lane| lane.first_open);
+        self.last_sequence
+            .map_or(min_sequence.max(context.now.wall_us + 1), |last_sequence| last_sequence + 1)
+    }
+
     /// Limits the lane if the blocks have fallen behind it.
     pub fn poll_room(
         &mut self,
@@ -121,9 +128,7 @@ impl Publisher {
         outbox: &mut Outbox,
     ) {
         let config = &context.config;
-        // The wall clock orders the batches of a restarted source after its earlier ones.
-        let sequence = self.last_sequence.unwrap_or(context.now.wall_us) + 1;
-        let own_lane = store.get_lane(config.index).filter(|_| self.last_sequence.is_some());
+        let sequence = self.get_next_sequence(store, context);
         self.last_sequence = Some(sequence);
         let payload = encode_payload(entries);
         let (transits, relay_count) = (plan_transits(chain, context), count_batch_relays(&config.topology));
@@ -141,7 +146,7 @@ impl Publisher {
         let header = BatchHeader {
             id: BatchId { source: config.index, sequence },
             view: chain.get_view(),
-            first_open: own_lane.map_or(sequence, |lane| lane.first_open.min(sequence)),
+            first_open: store.find_own_first_open(context).unwrap_or(sequence),
             is_limited: self.window.is_limited(context),
             layout,
             transits: transits.iter().map(|transit| [transit.via, transit.destination]).collect(),
@@ -150,6 +155,6 @@ impl Publisher {
         let signed = Arc::new(self.signer.sign_batch(header, config.epoch));
         let mut assembly = Assembly::for_batch(signed.clone(), &store.spreads, context);
         assembly.start_upload(stripes, context, outbox);
-        store.insert_batch(signed, assembly, context);
+        store.insert_batch(signed, assembly, true, context);
     }
 }

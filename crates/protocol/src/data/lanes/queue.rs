@@ -101,6 +101,12 @@ impl Queue {
         *self.waste_us.entry(sender).or_default() += get_transaction_cost_us(&entry.transaction);
     }
 
+    /// Drops the waiting entries of `sender`, and the rest of its stream.
+    pub fn end_stream(&mut self, sender: ValidatorIndex) {
+        self.entries.remove_flow(sender).for_each(|(_, entry)| self.record_dropped(sender, &entry));
+        self.streams.entry(sender).and_modify(|stream| stream.receiver.close());
+    }
+
     pub fn take_entry(&mut self) -> Option<(ValidatorIndex, LaneEntry)> {
         let (sender, (stream_id, entry)) = self.entries.pop()?;
         if let Some(stream) = self.streams.get_mut(&sender).filter(|stream| stream.stream_id == stream_id) {

@@ -11,11 +11,12 @@ use std::{
 
 use tiercert_types::{EntryRun, Hash, IdHasher, Transaction};
 
-use super::store::{Batch, Store};
+use super::store::{Batch, Store, get_max_cut_cost};
 use crate::{
     chain::Chain,
     execution::Work,
-    message::{Cut, CutPart, LaneEntry},
+    message::{CutPart, LaneEntry},
+    overlay::context::Context,
 };
 
 /// Each limit of a block has this many units.
@@ -153,6 +154,7 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
     while let Some(Reverse((.., index))) = keys.pop() {
         let candidate = &feeds[index].candidates[counts[index]];
         if !selected_ids.contains(&candidate.id) {
+            // ORDER: the feed ends at a candidate that does not fit.
             let Some(sum) = usage.add_candidate(candidate, limits) else { continue };
             usage = sum;
             feed_usages[index] = feed_usages[index].add_candidate(candidate, limits).unwrap_or(sum);
@@ -164,30 +166,38 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
     feeds.iter_mut().zip(counts).for_each(|(feed, count)| feed.candidates.truncate(count));
 }
 
-/// Shortens the lanes among `feeds` until a cut can name all their batches. The one with the most yields first.
-fn limit_batch_counts(feeds: &mut [Feed]) {
+/// Shortens the lanes among `feeds` until every voter has room for all their batches. The one with the most yields first.
+fn limit_cut_cost(feeds: &mut [Feed], context: &Context) {
+    // For each batch of a feed, the index of its first candidate and the cost of the batches through it.
     let list_batch_starts = |feed: &Feed| {
-        let (mut starts, mut previous) = (Vec::new(), None);
+        let (mut starts, mut previous, mut cost) = (Vec::new(), None, 0);
         for (index, candidate) in feed.candidates.iter().enumerate() {
             if let Origin::Batch(batch, _) = candidate.origin
                 && previous.replace(std::ptr::from_ref(batch)) != Some(batch)
             {
-                starts.push(index);
+                cost += batch.compute_cut_cost(context);
+                starts.push((index, cost));
             }
         }
         starts
     };
+    let get_cost = |starts: &Vec<(usize, usize)>| starts.last().map_or(0, |&(_, cost)| cost);
     let mut starts = Vec::from_iter(feeds.iter().map(list_batch_starts));
-    for _ in Cut::MAX_PART_COUNT..starts.iter().map(Vec::len).sum() {
-        let longest = starts.iter_mut().zip(&mut *feeds).max_by_key(|(starts, _)| starts.len());
-        let (starts, feed) = longest.expect("a feed has batches");
-        feed.candidates.truncate(starts.pop().expect("the longest list is not empty"));
+    while starts.iter().map(get_cost).sum::<usize>() > get_max_cut_cost(context) {
+        let costliest = starts.iter_mut().zip(&mut *feeds).max_by_key(|(starts, _)| get_cost(starts));
+        let (starts, feed) = costliest.expect("a feed has batches");
+        feed.candidates.truncate(starts.pop().expect("the costliest feed has a batch").0);
     }
 }
 
 /// The lanes must precede the offers in `feeds`, in the order of their sources.
-pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store: &'a Store) -> Selection<'a> {
-    limit_batch_counts(&mut feeds);
+pub fn select_transactions<'a>(
+    mut feeds: Vec<Feed>,
+    limits: BlockLimits,
+    store: &'a Store,
+    context: &Context,
+) -> Selection<'a> {
+    limit_cut_cost(&mut feeds, context);
     let mut candidates = feeds.iter().flat_map(|feed| &feed.candidates);
     if candidates
         .try_fold(Usage::default(), |usage, candidate| usage.add_candidate(candidate, limits))
@@ -203,7 +213,7 @@ pub fn select_transactions<'a>(mut feeds: Vec<Feed>, limits: BlockLimits, store:
         if !selected_ids.insert(candidate.id) {
             continue;
         }
-        // Two feeds may claim different gas for one transaction.
+        // ORDER: nothing follows a candidate that does not fit, as if two feeds claim different gas for it.
         let Some(sum) = usage.add_candidate(candidate, limits) else { break };
         match candidate.origin {
             Origin::Offer(transaction) => inline.push(transaction.clone()),

@@ -180,20 +180,23 @@ impl Source {
         let drops_duplicates = self.expects_duplicates(context);
         let slots = &context.config.slots;
         let first_ms = slots.get_time_ms(chain.get_tree().get_root().header.slot + 1);
-        let last_ms =
-            slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(context.now.wall_us / 1000);
+        let now_ms = context.get_cluster_time().wall_us / 1000;
+        let last_ms = slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now_ms);
         while self.ordered_bytes < max_bytes
             && self.ordered.len() < max_count
             && let Some((sender, entry)) = self.queue.take_entry()
         {
-            if (first_ms..=last_ms + MAX_BLOCK_EXPIRY_MS).contains(&entry.transaction.expires_at_ms)
-                && entry.transaction.get_encoded_size() <= context.config.parameters.max_block_bytes
-            {
-                if !(drops_duplicates && self.is_duplicate(&entry, store, chain, context)) {
-                    self.append_entry(entry, false);
-                }
-            } else {
+            let expires_at_ms = entry.transaction.expires_at_ms;
+            if expires_at_ms > last_ms + MAX_BLOCK_EXPIRY_MS {
+                // ORDER: a later block may hold it, if this validator lags and its clock is behind.
                 self.queue.record_dropped(sender, &entry);
+                self.queue.end_stream(sender);
+            } else if expires_at_ms < first_ms
+                || entry.transaction.get_encoded_size() > context.config.parameters.max_block_bytes
+            {
+                self.queue.record_dropped(sender, &entry);
+            } else if !(drops_duplicates && self.is_duplicate(&entry, store, chain, context)) {
+                self.append_entry(entry, false);
             }
         }
     }
@@ -232,6 +235,24 @@ impl Source {
         unbatched.into_iter().for_each(|ordered| self.append_entry(ordered.entry, false));
     }
 
+    /// Takes back the open entries of the lane, which then starts again with the oldest of them.
+    fn restart_lane(&mut self, store: &mut Store, context: &Context) {
+        // ORDER: the streams continue, so `ordered` must get all that the settled batches had.
+        if !self.is_offering {
+            self.switch_mode(store, context);
+        }
+        self.ordered.iter_mut().for_each(|ordered| ordered.is_batched = false);
+        store.settle_own_lane(context);
+    }
+
+    /// Drops all entries that no batch has.
+    fn end_streams(&mut self) {
+        // ORDER: no stream continues after its dropped entries, and later offers start with the open batches again.
+        (self.queue, self.closing, self.open_ids) = Default::default();
+        self.retain_entries(|_| false);
+        self.is_offering = false;
+    }
+
     pub fn poll(
         &mut self,
         limits: InlineLimits,
@@ -240,6 +261,10 @@ impl Source {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        // The blocks that a lagging validator lacks may settle its batches.
+        if store.is_own_lane_overdue(context) && !chain.get_windows().is_lagging() {
+            self.restart_lane(store, context);
+        }
         self.publisher.poll(store, chain, context, outbox);
         if self.queue.is_empty() && self.ordered.is_empty() {
             return;
@@ -247,8 +272,7 @@ impl Source {
         // An entry validator may learn of a new role before its holder does.
         if !is_source(context.config.index, &context.get_current_roles(), &context.config.topology) {
             if outbox.timers.poll(self.queue.received_at_us + context.timeouts.view_us) {
-                (self.queue, self.closing, self.open_ids) = Default::default();
-                self.retain_entries(|_| false);
+                self.end_streams();
             }
             return;
         }

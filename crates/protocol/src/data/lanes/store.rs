@@ -1,4 +1,11 @@
 //! The batches that this validator holds, relays and repairs.
+//!
+//! Two invariants keep the [order](super):
+//!
+//! - `first_open` passes a batch only once that is settled, or its source has said so. A dropped batch leaves a gap.
+//! - The open batches of this validator's own lane are consecutive, and this process has published them. None is dropped.
+
+mod memory;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,34 +13,25 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_types::{
-    Block, EntryList, EntryRun, Hash, MAX_BLOCK_EXPIRY_MS, TransactionIndex, ValidatorIndex,
-};
+use tiercert_types::{Block, EntryList, EntryRun, Hash, TransactionIndex, ValidatorIndex};
 
+pub use self::memory::get_max_cut_cost;
+use self::memory::{exceeds_share, get_max_restored_bytes};
 use super::{payload::Payload, recent_delay::RecentDelay, stream::ENTRY_OVERHEAD_BYTES, window::LIMITED_US};
 use crate::{
     chain::Chain,
-    data::{assembly::Assembly, pulls::SpreadHistory, recent_bytes::RecentBytes, sources::CANDIDATE_COUNT},
+    data::{assembly::Assembly, pulls::SpreadHistory, recent_bytes::RecentBytes},
     execution::Work,
-    message::{BatchHeader, BatchId, BatchStripes, CutPart, LaneEntry, Sequence, SignedBatchHeader},
+    message::{BatchId, BatchStripes, CutPart, LaneEntry, Sequence, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
     timeouts::FAILURE_US,
 };
 
-/// The sources keep their open batches within this many blocks together, and each within [`MAX_OPEN_BATCH_COUNT`].
-const MAX_OPEN_BLOCK_COUNT: usize = 3;
-/// In one slot they send this percentage of a block together. So the limits of a block cap the rate on every link.
+/// In one slot the sources send this percentage of a block together. So the limits of a block cap the rate on every link.
 const MAX_SLOT_PERCENT: usize = 110;
-const MAX_OPEN_BATCH_COUNT: usize = 128;
-const MAX_SETTLED_BATCH_COUNT: usize = 512;
-/// A validator holds this multiple of both limits, since it may lag. It keeps as much of the settled batches for its peers.
-const HOLDING_FACTOR: usize = 2;
-/// The least memory for open batches. Sources count those in blocks, and tiny transactions take six times their size.
-const MIN_OPEN_HOLDING_BYTES: usize = 256 << 10;
-/// An open batch is dropped after this time or `inclusion_us`, by which its entry validators have used another lane.
+/// An open batch is *overdue* after this time or `inclusion_us`. Its source then restarts the lane, and the others drop it.
 const MAX_BATCH_AGE_US: u64 = 30_000_000;
-/// They leave a lane only after final blocks without their transactions, so it also outlasts this many. If a halt dropped
-/// it, the lane's later transactions would overtake it.
+/// It also outlasts this many final blocks, since a halt or a backlog of long slots is no reason to send it again.
 const MIN_BATCH_AGE_BLOCKS: u64 = 30;
 /// A wait for repairs counts as far as it exceeds this multiple of the age of duplicates.
 const DUPLICATE_FACTOR: u64 = 4;
@@ -58,9 +56,15 @@ pub struct Batch {
     dropped_at_us: u64,
     /// The `final_count` of the store at its insertion.
     first_final_count: u64,
+    /// Whether a current source has sent it within the limits. Otherwise only a cut has asked for it.
+    is_regular: bool,
 }
 
 impl Batch {
+    fn is_overdue(&self, now_us: u64, final_count: u64) -> bool {
+        self.dropped_at_us <= now_us && self.first_final_count + MIN_BATCH_AGE_BLOCKS <= final_count
+    }
+
     fn get_memory_bytes(&self) -> usize {
         self.signed.header.layout.body_bytes as usize
             + ENTRY_OVERHEAD_BYTES * self.payload.as_ref().map_or(0, Payload::get_length)
@@ -125,7 +129,7 @@ pub struct Lane {
     /// Those that a pass must visit. Most others only wait to be dropped, and none is before `next_drop_at_us`.
     active: BTreeSet<Sequence>,
     next_drop_at_us: u64,
-    /// The earlier batches are *settled*: all their transactions are final or expired.
+    /// The earlier batches are *settled*: all their transactions are final or expired, or their source has restarted the lane.
     pub first_open: Sequence,
     /// The last batch that was dropped, and the last that this validator has acknowledged.
     dropped_tip: Sequence,
@@ -148,13 +152,20 @@ impl Lane {
         self.batches.range(self.first_open..).map(|(_, batch)| batch)
     }
 
+    /// Iterates over the complete batches from `first_open` on.
+    fn iter_consecutive_batches(&self) -> impl Iterator<Item = &Batch> {
+        // ORDER: a gap ends the lane.
+        (self.first_open..Sequence::MAX)
+            .map_while(|sequence| self.batches.get(&sequence).filter(|batch| batch.payload.is_some()))
+    }
+
     pub fn iter_open_entries(&self) -> impl Iterator<Item = LaneEntry> {
-        let batches = self.iter_open_batches().filter_map(Batch::get_open_entries);
+        let batches = self.iter_consecutive_batches().filter_map(Batch::get_open_entries);
         batches.flat_map(|(payload, indices)| indices.map(|index| payload.get_entry(index)))
     }
 
     pub fn iter_open_ids(&self) -> impl Iterator<Item = Hash> {
-        let batches = self.iter_open_batches().filter_map(Batch::get_open_entries);
+        let batches = self.iter_consecutive_batches().filter_map(Batch::get_open_entries);
         batches.flat_map(|(payload, indices)| &payload.entries.get_ids()[indices]).copied()
     }
 
@@ -198,20 +209,23 @@ impl Lane {
         }
     }
 
-    /// Drops the batches whose time has come, except for `named_ids`.
-    fn drop_old_batches(&mut self, named_ids: &BTreeSet<BatchId>, now_us: u64, final_count: u64) {
+    /// Drops the batches whose time has come, except for `named_ids` and this validator's own open ones.
+    fn drop_old_batches(&mut self, named_ids: &BTreeSet<BatchId>, final_count: u64, context: &Context) {
+        let (now_us, first_open) = (context.now.monotonic_us, self.first_open);
         if now_us < self.next_drop_at_us {
             return;
         }
-        let first_open = self.first_open;
         let is_dropped = |&sequence: &Sequence, batch: &mut Batch| {
-            batch.dropped_at_us <= now_us
-                && (sequence < first_open || batch.first_final_count + MIN_BATCH_AGE_BLOCKS <= final_count)
-                && !named_ids.contains(&batch.signed.header.id)
+            let id = batch.signed.header.id;
+            let is_due = match sequence < first_open {
+                true => batch.dropped_at_us <= now_us,
+                false => id.source != context.config.index && batch.is_overdue(now_us, final_count),
+            };
+            is_due && !named_ids.contains(&id)
         };
+        // ORDER: `first_open` stays, so that no later batch overtakes a dropped one.
         for (sequence, _) in self.batches.extract_if(.., is_dropped) {
             self.dropped_tip = self.dropped_tip.max(sequence);
-            self.first_open = self.first_open.max(sequence + 1);
         }
         self.next_drop_at_us =
             self.batches.values().map(|batch| batch.dropped_at_us).min().unwrap_or(u64::MAX);
@@ -222,13 +236,11 @@ impl Lane {
     pub fn iter_available(&self, queueing_us: u64, context: &Context) -> impl Iterator<Item = &Batch> {
         let (now_us, timeout_us) =
             (context.now.monotonic_us, 2 * context.timeouts.view_us + QUEUEING_FACTOR * queueing_us);
-        (self.first_open..Sequence::MAX).map_while(move |sequence| {
-            self.batches.get(&sequence).filter(|batch| {
-                batch.payload.is_some()
-                    && (sequence > self.limited_tip
-                        || sequence <= self.quorum_tip
-                        || batch.progress_at_us + timeout_us <= now_us)
-            })
+        self.iter_consecutive_batches().take_while(move |batch| {
+            let sequence = batch.signed.header.id.sequence;
+            sequence > self.limited_tip
+                || sequence <= self.quorum_tip
+                || batch.progress_at_us + timeout_us <= now_us
         })
     }
 }
@@ -245,16 +257,8 @@ pub struct Store {
     equivocators: BTreeMap<ValidatorIndex, u64>,
     /// The number of final blocks that it has seen.
     final_count: u64,
-}
-
-/// Whether `own` has reached its equal part of `max_total`, and the `amounts` of all lanes together have reached that.
-fn exceeds_share(own: usize, amounts: &[usize], max_total: usize) -> bool {
-    own * amounts.iter().filter(|&&amount| amount > 0).count() >= max_total
-        && amounts.iter().sum::<usize>() >= max_total
-}
-
-fn get_holding_bytes(context: &Context) -> usize {
-    HOLDING_FACTOR * MAX_OPEN_BLOCK_COUNT * context.config.parameters.max_block_bytes
+    /// The batches that the cut of the current view awaits.
+    pub reserved_ids: BTreeSet<BatchId>,
 }
 
 impl Store {
@@ -308,18 +312,32 @@ impl Store {
         (own_bytes, total_bytes / lane_count.max(1))
     }
 
-    /// Whether the blocks have fallen behind the lanes, and this validator's lane has its part in that.
-    pub fn is_own_lane_full(&self, context: &Context) -> bool {
-        let (Some(own), config) = (self.get_lane(context.config.index), &context.config) else {
-            return false;
-        };
-        let amounts = Vec::from_iter(self.lanes.values().map(|lane| lane.sum_open_block_bytes(context)));
-        let max_bytes = MAX_OPEN_BLOCK_COUNT * config.parameters.max_block_bytes;
-        own.iter_open_batches().count() >= MAX_OPEN_BATCH_COUNT
-            || exceeds_share(own.sum_open_block_bytes(context), &amounts, max_bytes)
+    /// The sequence of this validator's first open batch.
+    pub fn find_own_first_open(&self, context: &Context) -> Option<Sequence> {
+        let own = self.get_lane(context.config.index).filter(|own| own.has_open_batch())?;
+        debug_assert!(
+            own.batches.range(own.first_open..).zip(own.first_open..).all(|((&held, _), next)| held == next)
+        );
+        Some(own.first_open)
     }
 
-    /// Likewise, whether the lanes have sent a whole block within the last slot.
+    /// Whether the other validators may have dropped an open batch of this one.
+    pub fn is_own_lane_overdue(&self, context: &Context) -> bool {
+        let oldest = self.get_lane(context.config.index).and_then(|own| own.iter_open_batches().next());
+        oldest.is_some_and(|batch| batch.is_overdue(context.now.monotonic_us, self.final_count))
+    }
+
+    /// Settles all batches of this validator. The caller must hold their open entries.
+    pub fn settle_own_lane(&mut self, context: &Context) {
+        if let Some(own) = self.lanes.get_mut(&context.config.index)
+            && let Some((&last_sequence, _)) = own.batches.last_key_value()
+        {
+            debug_assert_eq!(own.iter_consecutive_batches().count(), own.iter_open_batches().count());
+            own.settle_below(last_sequence + 1, context);
+        }
+    }
+
+    /// Whether the lanes have sent a whole block within the last slot, and this validator's lane has its part in that.
     pub fn is_own_lane_capped(&mut self, context: &Context) -> bool {
         let amounts = Vec::from_iter(self.lanes.values_mut().map(|lane| lane.slot_bytes.sum_bytes(context)));
         let own_bytes =
@@ -327,41 +345,14 @@ impl Store {
         exceeds_share(own_bytes, &amounts, context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100)
     }
 
-    /// Whether the batch of `header`, which is not held, would be kept. Each source has a reserve beside the shared memory.
-    pub fn has_room_for(&self, header: &BatchHeader, context: &Context) -> bool {
-        let (max_bytes, source_count) = (
-            get_holding_bytes(context).max(MIN_OPEN_HOLDING_BYTES),
-            CANDIDATE_COUNT * context.config.topology.region_count,
-        );
-        let Some(lane) = self.lanes.get(&header.id.source) else { return true };
-        let open = lane.batches.range(lane.first_open.max(header.first_open)..).map(|(_, batch)| batch);
-        let own_bytes: usize = open.clone().map(Batch::get_memory_bytes).sum();
-        let other_bytes =
-            self.lanes.values().map(Lane::sum_open_bytes).sum::<usize>() - lane.sum_open_bytes();
-        header.id.sequence > lane.dropped_tip
-            && open.count() < HOLDING_FACTOR * MAX_OPEN_BATCH_COUNT
-            && (own_bytes < max_bytes / source_count || own_bytes + other_bytes < max_bytes)
-    }
-
-    /// Drops the oldest settled batches of the lanes that have the most, until the others are within `max_bytes`.
-    fn drop_settled_batches(&mut self, max_bytes: usize, context: &Context) {
-        let measure_lane = |lane: &Lane| {
-            let settled = lane.batches.range(..lane.first_open).map(|(_, batch)| batch.get_memory_bytes());
-            settled
-                .map(|byte_count| byte_count.max(get_holding_bytes(context) / MAX_SETTLED_BATCH_COUNT))
-                .sum::<usize>()
-        };
-        while self.lanes.values().map(measure_lane).sum::<usize>() > max_bytes
-            && let Some(lane) = self.lanes.values_mut().max_by_key(|lane| measure_lane(lane))
-            && let Some((sequence, _)) = lane.batches.pop_first()
-        {
-            lane.dropped_tip = lane.dropped_tip.max(sequence);
-        }
-    }
-
-    pub fn insert_batch(&mut self, signed: Arc<SignedBatchHeader>, assembly: Assembly, context: &Context) {
+    pub fn insert_batch(
+        &mut self,
+        signed: Arc<SignedBatchHeader>,
+        assembly: Assembly,
+        is_regular: bool,
+        context: &Context,
+    ) {
         let (header, id, now_us) = (&signed.header, signed.header.id, context.now.monotonic_us);
-        self.drop_settled_batches(get_holding_bytes(context), context);
         let lane = self.lanes.entry(id.source).or_default();
         lane.settle_below(header.first_open, context);
         lane.dropped_at_us = now_us + MAX_BATCH_AGE_US.max(context.timeouts.inclusion_us);
@@ -385,10 +376,12 @@ impl Store {
             regular_at_us,
             dropped_at_us,
             first_final_count: self.final_count,
+            is_regular,
         };
         lane.next_drop_at_us = lane.next_drop_at_us.min(dropped_at_us);
         lane.active.insert(id.sequence);
         lane.batches.insert(id.sequence, batch);
+        self.evict_batches(context);
     }
 
     /// Takes a `message` whose header and stripes are authentic.
@@ -396,18 +389,26 @@ impl Store {
         &mut self,
         sender: ValidatorIndex,
         message: BatchStripes,
+        is_regular: bool,
         context: &Context,
         outbox: &mut Outbox,
     ) {
         let BatchStripes { batch: signed, stripes, announced, is_repair } = message;
         let (id, now_us) = (signed.header.id, context.now.monotonic_us);
         if self.get_batch(id).is_none() {
-            self.insert_batch(signed.clone(), Assembly::for_batch(signed, &self.spreads, context), context);
+            if id.source == context.config.index {
+                // ORDER: an earlier process may have published it, whose streams have ended.
+                self.lanes.entry(id.source).or_default().settle_below(id.sequence + 1, context);
+            }
+            let assembly = Assembly::for_batch(signed.clone(), &self.spreads, context);
+            self.insert_batch(signed, assembly, is_regular, context);
         }
-        let lane = self.lanes.get_mut(&id.source).expect("the batch was inserted");
+        let lane = self.lanes.get_mut(&id.source).expect("the lane was inserted");
+        let Some(Batch { assembly, progress_at_us, regular_at_us, .. }) = lane.batches.get_mut(&id.sequence)
+        else {
+            return;
+        };
         lane.active.insert(id.sequence);
-        let Batch { assembly, progress_at_us, regular_at_us, .. } =
-            lane.batches.get_mut(&id.sequence).expect("the batch was inserted");
         let is_held = |(index, _): &(u8, _)| assembly.get_stripe((*index).into()).is_some();
         // A repaired stripe is late by the delay itself, which it would raise without end.
         let is_duplicate =
@@ -448,13 +449,19 @@ impl Store {
         if is_far_behind {
             self.drop_settled_batches(0, context);
         }
+        let (mut restored_bytes, max_restored_bytes) = (0, get_max_restored_bytes(context));
         for lane in self.lanes.values_mut() {
-            lane.drop_old_batches(named_ids, now_us, self.final_count);
+            lane.drop_old_batches(named_ids, self.final_count, context);
             lane.active.retain(|&sequence| {
                 let Some(batch) = lane.batches.get_mut(&sequence) else { return false };
                 let (id, assembly) = (batch.signed.header.id, &mut batch.assembly);
                 let is_restorable = batch.payload.is_none() && assembly.is_complete();
-                if is_restorable && !is_far_behind {
+                // ORDER: a source reads the entries of its own batches, so those are restored at once.
+                let is_deferred = is_restorable
+                    && id.source != context.config.index
+                    && (is_far_behind || restored_bytes >= max_restored_bytes);
+                if is_restorable && !is_deferred {
+                    restored_bytes += batch.signed.header.layout.body_bytes as usize;
                     batch.payload =
                         assembly.restore_payload(context, outbox).map(|bytes| Payload::decode(&bytes));
                     completed.extend(batch.payload.is_some().then_some(id));
@@ -480,8 +487,14 @@ impl Store {
                         context,
                     );
                 }
-                (is_restorable && is_far_behind) || !batch.assembly.is_idle(context)
+                is_deferred || !batch.assembly.is_idle(context)
             });
+        }
+        if restored_bytes >= max_restored_bytes {
+            outbox.timers.start(0);
+        }
+        if restored_bytes > 0 {
+            self.evict_batches(context);
         }
         completed
     }
@@ -516,8 +529,6 @@ impl Store {
         self.final_count += 1;
         let (index, slot_time_ms) =
             (chain.read_transaction_index(), context.config.slots.get_time_ms(block.header.slot));
-        let open_expiries_ms =
-            slot_time_ms + 1..=slot_time_ms.max(context.now.wall_us / 1000) + MAX_BLOCK_EXPIRY_MS;
         let mut final_ids =
             FinalIds { block, index: &index, position: 0, has_missed: false, search_count: 0 };
         for lane in self.lanes.values_mut() {
@@ -527,7 +538,7 @@ impl Store {
             {
                 let entries = payload.entries.get_ids().iter().zip(payload.entries.get_expiries_ms());
                 let settled = entries.skip(*settled_count).take_while(|&(id, &expires_at_ms)| {
-                    !open_expiries_ms.contains(&expires_at_ms) || final_ids.contains(id, expires_at_ms)
+                    expires_at_ms <= slot_time_ms || final_ids.contains(id, expires_at_ms)
                 });
                 *settled_count += settled.count();
                 if *settled_count < payload.get_length() {

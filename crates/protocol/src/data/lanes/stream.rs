@@ -63,11 +63,17 @@ pub struct StreamReceiver {
     /// The segments that wait for an earlier one, by offset.
     early_segments: BTreeMap<u64, Vec<LaneEntry>>,
     early_bytes: usize,
+    is_closed: bool,
 }
 
 impl StreamReceiver {
     pub fn is_next(&self, segment: &Segment) -> bool {
         segment.offset == self.next_offset
+    }
+
+    /// Drops all further segments.
+    pub fn close(&mut self) {
+        *self = Self { is_closed: true, ..Self::default() };
     }
 
     /// Returns the entries that `segment` adds to the stream. Those after the first `room_bytes` of memory are
@@ -79,7 +85,7 @@ impl StreamReceiver {
         waste_us: &mut u64,
     ) -> Vec<LaneEntry> {
         let Segment { offset, mut entries, .. } = segment;
-        if offset < self.next_offset || self.early_segments.contains_key(&offset) {
+        if self.is_closed || offset < self.next_offset || self.early_segments.contains_key(&offset) {
             *waste_us += sum_cost_us(&entries);
             return Vec::new();
         }
@@ -98,6 +104,7 @@ impl StreamReceiver {
             self.early_segments.insert(offset, entries);
             self.early_bytes += used_bytes;
         }
+        // ORDER: only the segment at `next_offset` continues the stream.
         let mut ordered = Vec::new();
         while let Some(entries) = self.early_segments.remove(&self.next_offset) {
             self.next_offset += entries.len() as u64;

@@ -142,6 +142,11 @@ impl Window {
         self.acknowledgements.get(&validator).is_some_and(|held| held.id.sequence >= sequence)
     }
 
+    /// Whether the batch of `sequence` has been sent, while any is in flight.
+    pub fn is_sent(&self, sequence: Sequence) -> bool {
+        self.in_flight.back().is_some_and(|last| sequence <= last.sequence)
+    }
+
     pub fn insert_acknowledgement(&mut self, acknowledgement: Acknowledgement) {
         if !self.has_acknowledged(acknowledgement.validator, acknowledgement.id.sequence) {
             self.acknowledgements.insert(acknowledgement.validator, acknowledgement);
