@@ -31,6 +31,8 @@ pub enum Property {
     Latency,
     /// An accepted transaction is in one of the next blocks.
     Inclusion,
+    /// The transactions that a validator accepts from one client become final in that order.
+    Order,
     /// The three heights of a `ready` validator are current.
     Freshness,
     /// A `ready` validator finds every recent final transaction.

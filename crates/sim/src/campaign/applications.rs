@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tiercert_types::{Level, MAX_UNCERTIFIED_COUNT};
 
-use super::{Campaign, pick};
+use super::{Campaign, faults::FAULTS, pick};
 use crate::{ApplicationBehavior, MILLISECOND, Simulation, Violation};
 
 impl Campaign {
@@ -21,24 +21,29 @@ impl Campaign {
         group.into_iter().for_each(|process| self.simulation.restart_application(process, behavior));
     }
 
+    /// A result of another version may be certified after a repair, which then has to be repeated.
+    pub(super) fn repair_applications(&mut self) -> Result<(), Violation> {
+        let (timeout_us, simulation) = (self.get_progress_timeout_us(), &mut self.simulation);
+        for _ in 0..=MAX_UNCERTIFIED_COUNT {
+            (0..simulation.processes.len()).for_each(|process| simulation.restore_application(process));
+            let count_results = |simulation: &Simulation| simulation.iter_certified_executions().count();
+            let result_count = count_results(simulation);
+            simulation.wait_until("a result is certified", timeout_us, |simulation| {
+                count_results(simulation) > result_count
+            })?;
+        }
+        Ok(())
+    }
+
     /// Finality must resume whatever the applications do, and results once the applications are repaired.
     pub(super) fn run_with_applications(&mut self) -> Result<(), Violation> {
         self.configure_processes();
-        self.inject_faults()?;
+        self.inject_faults(&FAULTS)?;
         if !self.exceeds_fault_bound {
             self.end_faults()?;
             let (running, timeout_us) = (self.list_running(), self.get_progress_timeout_us());
-            let simulation = &mut self.simulation;
-            simulation.wait_for_new_block(&running, Level::Saved, timeout_us)?;
-            // A result of another version may be certified after a repair, which then has to be repeated.
-            for _ in 0..=MAX_UNCERTIFIED_COUNT {
-                (0..simulation.processes.len()).for_each(|process| simulation.restore_application(process));
-                let count_results = |simulation: &Simulation| simulation.iter_certified_executions().count();
-                let result_count = count_results(simulation);
-                simulation.wait_until("a result is certified", timeout_us, |simulation| {
-                    count_results(simulation) > result_count
-                })?;
-            }
+            self.simulation.wait_for_new_block(&running, Level::Saved, timeout_us)?;
+            self.repair_applications()?;
             self.require_progress()?;
         }
         self.simulation.finish()

@@ -3,7 +3,7 @@
 use rand::{RngExt, seq::SliceRandom};
 use tiercert_types::{Height, Level, Parameters};
 
-use super::{Campaign, pick};
+use super::{Campaign, faults::FAULTS, pick};
 use crate::{DiskFault, MILLISECOND, ProcessId, SECOND, Tactics, Traffic, Violation};
 
 const COMMIT_TRAFFIC: [Traffic; 2] = [Traffic::CommitVotes, Traffic::Shares];
@@ -62,7 +62,7 @@ impl Campaign {
         for _ in 0..self.rng.random_range(1..=3) {
             self.run_disk_fault()?;
             if self.rng.random_bool(0.3) {
-                self.inject_faults()?;
+                self.inject_faults(&FAULTS)?;
             }
         }
         self.end_faults()?;

@@ -10,7 +10,7 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub(super) enum Fault {
     Partition,
     DropTraffic,
     Degrade,
@@ -24,7 +24,7 @@ enum Fault {
     Flood,
 }
 
-const FAULTS: [Fault; 11] = [
+pub(super) const FAULTS: [Fault; 11] = [
     Fault::Partition,
     Fault::DropTraffic,
     Fault::Degrade,
@@ -37,6 +37,10 @@ const FAULTS: [Fault; 11] = [
     Fault::ClockJump,
     Fault::Flood,
 ];
+
+/// Those that leave disks and clocks alone, and so need no bound on the faulty members of each set.
+pub(super) const TRANSIENT_FAULTS: [Fault; 6] =
+    [Fault::Partition, Fault::DropTraffic, Fault::Degrade, Fault::Crash, Fault::Pause, Fault::SlowProcess];
 
 impl Campaign {
     pub(super) fn configure_processes(&mut self) {
@@ -103,8 +107,8 @@ impl Campaign {
         self.simulation.set_tactics(tactics);
     }
 
-    pub(super) fn inject_faults(&mut self) -> Result<(), Violation> {
-        let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| self.rng.random_bool(0.45)).collect();
+    pub(super) fn inject_faults(&mut self, faults: &[Fault]) -> Result<(), Violation> {
+        let mut enabled: Vec<_> = faults.iter().copied().filter(|_| self.rng.random_bool(0.45)).collect();
         enabled.push(if self.exceeds_fault_bound { Fault::ReplaceDisk } else { Fault::DropTraffic });
         let time_scale = (self.simulation.config.block_interval_ms / 2000).max(1);
         let max_gap_us =
@@ -135,8 +139,19 @@ impl Campaign {
     pub(super) fn run_for(&mut self, duration_us: u64) -> Result<(), Violation> {
         let end_us = self.simulation.get_time_us() + duration_us;
         while let Some(entry) = self.undos.first_entry().filter(|entry| *entry.key() <= end_us) {
-            self.simulation.run_for(entry.key() - self.simulation.get_time_us())?;
-            entry.remove()(&mut self.simulation);
+            let (time_us, undo) = entry.remove_entry();
+            self.run_until(time_us)?;
+            undo(&mut self.simulation);
+        }
+        self.run_until(end_us)
+    }
+
+    fn run_until(&mut self, end_us: u64) -> Result<(), Violation> {
+        while let Some(clients) =
+            self.clients.as_mut().filter(|clients| !clients.is_paused && clients.step_at_us < end_us)
+        {
+            self.simulation.run_for(clients.step_at_us.saturating_sub(self.simulation.get_time_us()))?;
+            clients.submit_step(&mut self.simulation);
         }
         self.simulation.run_for(end_us - self.simulation.get_time_us())
     }

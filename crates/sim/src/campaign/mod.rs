@@ -1,12 +1,14 @@
 //! Derives a cluster and a fault schedule from a seed, and requires progress once the faults have ended.
 
 mod applications;
+mod clients;
 mod clocks;
 mod dissemination;
 mod episodes;
 mod faults;
 mod load;
 mod requirements;
+mod traffic;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +24,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Parameters, Transaction, ValidatorIndex, development::CombineMode, get_fault_bound};
 
-use self::requirements::allows_schedule_capture;
+use self::{clients::Clients, faults::FAULTS, requirements::allows_schedule_capture};
 use crate::{
     Config, DiskFault, Flood, HostConfig, MILLISECOND, ProcessId, Property, Simulation, Violation,
     config::Keys,
@@ -39,6 +41,9 @@ pub struct Options {
     /// Give the chain an application, and disturb its processes. `--only P6` implies it.
     #[arg(long)]
     pub application: bool,
+    /// Run only the clients' traffic, which otherwise follows every tenth seed.
+    #[arg(long, conflicts_with_all = ["bls", "application"])]
+    pub traffic: bool,
     /// Ignore a broken voting rule until it breaks a promise.
     #[arg(long)]
     pub promises_only: bool,
@@ -76,6 +81,8 @@ struct Campaign {
     slow_clocks: BTreeSet<ValidatorIndex>,
     undos: BTreeMap<u64, Undo>,
     transactions: Vec<Transaction>,
+    /// They submit whenever the campaign runs the simulation.
+    clients: Option<Clients>,
 }
 
 fn pick<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
@@ -152,8 +159,30 @@ fn draw_config(seed: u64, options: Options, rng: &mut ChaCha8Rng) -> Config {
 
 /// Runs the campaign of `seed`. A panic of the protocol is a violation too.
 pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
+    if options.traffic {
+        return run_traffic(seed, options);
+    }
+    let summary = run_faults(seed, options)?;
+    if traffic::has_traffic(seed, options) {
+        run_traffic(seed, options)?;
+    }
+    Ok(summary)
+}
+
+fn create_rng(seed: u64, stream: u64) -> ChaCha8Rng {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    rng.set_stream(1);
+    rng.set_stream(stream);
+    rng
+}
+
+fn run_traffic(seed: u64, options: Options) -> Result<Summary, Violation> {
+    let mut rng = create_rng(seed, 2);
+    let config = traffic::draw_config(seed, options, &mut rng);
+    run_campaign(Campaign::new(config, rng, options), Campaign::run_with_traffic)
+}
+
+fn run_faults(seed: u64, options: Options) -> Result<Summary, Violation> {
+    let mut rng = create_rng(seed, 1);
     let mut config = draw_config(seed, options, &mut rng);
     let has_load = config.initial_app_height.is_none() && load::configure_load(&mut config);
     if !has_load && config.byzantine.len() >= 3 && rng.random_bool(0.05) {
@@ -163,19 +192,23 @@ pub fn run_seed(seed: u64, options: Options) -> Result<Summary, Violation> {
         config.byzantine = Keys::new(&config).compute_proposer_order()[..config.byzantine.len()].to_vec();
         config.twins.clear();
     }
-    let mut campaign = Campaign {
-        fault_bound: get_fault_bound(config.regions.len()),
-        exceeds_fault_bound: rng.random_bool(0.1),
-        simulation: Simulation::new(config),
-        rng,
-        options,
-        restore_fault: DiskFault::Old,
-        slow_clocks: BTreeSet::new(),
-        undos: BTreeMap::new(),
-        transactions: Vec::new(),
-    };
-    let result =
-        catch_unwind(AssertUnwindSafe(|| if has_load { campaign.require_service() } else { campaign.run() }));
+    let exceeds_fault_bound = rng.random_bool(0.1);
+    let campaign = Campaign { exceeds_fault_bound, ..Campaign::new(config, rng, options) };
+    run_campaign(campaign, if has_load { Campaign::require_service } else { Campaign::run })
+}
+
+fn run_campaign(
+    mut campaign: Campaign,
+    run: fn(&mut Campaign) -> Result<(), Violation>,
+) -> Result<Summary, Violation> {
+    campaign.log(format_args!("{:?}", campaign.simulation.config));
+    let options = campaign.options;
+    if options.verbose {
+        campaign.simulation.observer = Some(Box::new(|time_us, process, recipients, message| {
+            println!("{time_us} {process} -> {recipients:?} {message:?}");
+        }));
+    }
+    let result = catch_unwind(AssertUnwindSafe(|| run(&mut campaign)));
     let simulation = &campaign.simulation;
     let result = result.unwrap_or_else(|payload| {
         let text =
@@ -232,6 +265,21 @@ pub fn run_seeds(
 }
 
 impl Campaign {
+    fn new(config: Config, rng: ChaCha8Rng, options: Options) -> Self {
+        Self {
+            fault_bound: get_fault_bound(config.regions.len() - config.joiner_count),
+            exceeds_fault_bound: false,
+            simulation: Simulation::new(config),
+            rng,
+            options,
+            restore_fault: DiskFault::Old,
+            slow_clocks: BTreeSet::new(),
+            undos: BTreeMap::new(),
+            transactions: Vec::new(),
+            clients: None,
+        }
+    }
+
     fn log(&self, entry: std::fmt::Arguments<'_>) {
         if self.options.verbose {
             println!("{} {entry}", self.simulation.get_time_us());
@@ -239,23 +287,17 @@ impl Campaign {
     }
 
     fn run(&mut self) -> Result<(), Violation> {
-        self.log(format_args!("{:?}", self.simulation.config));
-        if self.options.verbose {
-            self.simulation.observer = Some(Box::new(|time_us, process, recipients, message| {
-                println!("{time_us} {process} -> {recipients:?} {message:?}");
-            }));
-        }
         if self.has_application() {
             return self.run_with_applications();
         }
         self.run_clock_episode()?;
         self.configure_processes();
-        self.inject_faults()?;
+        self.inject_faults(&FAULTS)?;
         if !self.exceeds_fault_bound {
             if self.rng.random_bool(0.35) {
                 self.run_episode()?;
                 if self.rng.random_bool(0.3) {
-                    self.inject_faults()?;
+                    self.inject_faults(&FAULTS)?;
                 }
             }
             self.end_faults()?;

@@ -37,7 +37,8 @@ impl Campaign {
         self.simulation.network.drop_rules.clear();
     }
 
-    pub(super) fn end_faults(&mut self) -> Result<(), Violation> {
+    /// Ends every fault that has a duration, and makes all processes and hosts fast again.
+    pub(super) fn restore_cluster(&mut self) -> Result<(), Violation> {
         // A stall cannot be cancelled, since the events after it are already scheduled.
         let stall_end_us = self.simulation.hosts.iter().map(Host::get_stall_end_us).max().unwrap_or(0);
         self.run_for(stall_end_us.saturating_sub(self.simulation.get_time_us()))?;
@@ -49,6 +50,11 @@ impl Campaign {
             (host.cpu_slowdown, host.disk_slowdown) = (1.0, 1.0);
         }
         self.log(format_args!("the faults end"));
+        Ok(())
+    }
+
+    pub(super) fn end_faults(&mut self) -> Result<(), Violation> {
+        self.restore_cluster()?;
         if self.rng.random_bool(0.6) {
             self.silence_byzantine_validators();
         }
