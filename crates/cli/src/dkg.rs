@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use tiercert_client::{Endpoints, Options};
+use tiercert_client::Endpoints;
 use tiercert_config::{InitOptions, SetupChain, SetupChainOptions};
 use tiercert_dkg::{CeremonyStatus, ChangeStatus, ChangeSummary, Step};
 use tiercert_node::control::{Request, send_request};
@@ -18,10 +18,14 @@ use crate::setup::{ChainArguments, NodeArguments, report_initialization};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
-/// After the ceremony, the node serves the operators that are behind for at most this long.
-const MAX_SERVING_TIME: Duration = Duration::from_secs(20);
-/// It goes on this long after all attesters have voted with the new keys, so that the others see that too.
-const MIN_SERVING_TIME: Duration = Duration::from_secs(2);
+/// After the ceremony, the node serves the operators that are behind for at most this long, which allows for a reboot.
+const MAX_SERVING_TIME: Duration = Duration::from_secs(600);
+/// Without a quorum, most operators have left.
+const NO_QUORUM_SERVING_TIME: Duration = Duration::from_secs(20);
+/// A start of the node takes less.
+const POLL_WARNING_DELAY: Duration = Duration::from_secs(10);
+/// It goes on for this many surveys after all attesters have voted with the new keys, so that the others see that too.
+const SERVING_SURVEY_COUNT: u64 = 2;
 const MAX_LISTED_COUNT: usize = 20;
 
 #[derive(Args)]
@@ -112,28 +116,64 @@ fn describe_operator(setup: &SetupChain, index: usize) -> String {
 
 /// Returns once the result is stored, and the other operators have it too or have had their time.
 async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::Result<EpochStart> {
-    let endpoints = Endpoints::new([format!("http://{}", setup.config.api.address)], Options::default())?;
+    let endpoints = Endpoints::for_local_node(setup.config.api.address)?;
     let (mut is_approved, mut progress, mut exit_at) = (false, String::new(), None::<Instant>);
     // The operators that are down and have not attested. They cannot complete the ceremony.
     let mut absent_indices = Vec::new();
     // The operators that have not been seen to vote with the new keys.
     let (mut awaited_indices, mut had_quorum) =
         (Vec::from_iter(0..setup.genesis.validators.len() as u32), false);
+    let survey_period_us = tiercert_node::get_survey_period_us(
+        setup.genesis.parameters.max_delay_ms,
+        setup.genesis.validators.len(),
+    );
+    let min_serving_time = Duration::from_micros(SERVING_SURVEY_COUNT * survey_period_us);
+    let (mut answered_at, mut quorum_at) = (Instant::now(), None::<Instant>);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if let Some(exit_status) = process.0.try_wait()? {
             bail!("the node of the setup chain has ended with {exit_status}: repeat this command to resume");
         }
-        let Ok(status) = endpoints.get_status().await.map(|served| served.value) else { continue };
+        let status = match endpoints.get_status().await {
+            Ok(served) => served.value,
+            Err(error) if answered_at.elapsed() > POLL_WARNING_DELAY => {
+                report_progress(
+                    &mut progress,
+                    format!("the node of the setup chain does not answer: {error}"),
+                );
+                continue;
+            }
+            Err(_) => continue,
+        };
+        answered_at = Instant::now();
         if status.epoch > 0 {
             awaited_indices.retain(|index| status.down_validators.contains(index));
             // More than f operators leave only after they have seen the same, or have had their timeout.
             had_quorum |= status.quorum_margin > Some(0);
-            let is_complete = awaited_indices.iter().all(|index| absent_indices.contains(index))
-                || (had_quorum && status.quorum_margin < Some(0));
-            let latest = Instant::now() + if is_complete { MIN_SERVING_TIME } else { MAX_SERVING_TIME };
-            if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now() {
+            let missing_indices = Vec::from_iter(
+                awaited_indices.iter().copied().filter(|index| !absent_indices.contains(index)),
+            );
+            let is_complete = missing_indices.is_empty() || (had_quorum && status.quorum_margin < Some(0));
+            let latest = Instant::now() + if is_complete { min_serving_time } else { MAX_SERVING_TIME };
+            quorum_at.take_if(|_| status.state == State::Ready);
+            if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now()
+                || quorum_at.get_or_insert_with(Instant::now).elapsed() >= NO_QUORUM_SERVING_TIME
+            {
+                if !is_complete {
+                    tracing::warn!(
+                        "these operators may lack their share, and then need `init --without-share`: {}",
+                        list_operators(setup, &missing_indices)
+                    );
+                }
                 return setup.read_result()?.context("the node has not stored the result of the ceremony");
+            }
+            if !is_complete {
+                let operators = list_operators(setup, &missing_indices);
+                let minutes = MAX_SERVING_TIME.as_secs() / 60;
+                let line = format!(
+                    "the ceremony has ended, and waits up to {minutes} minutes until these have its result: {operators}"
+                );
+                report_progress(&mut progress, line);
             }
             continue;
         }
@@ -156,11 +196,19 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
             is_approved =
                 matches!(send_request(&setup.config.data_dir, &request, APPROVAL_TIMEOUT), Ok(Ok(_)));
         }
-        let previous = std::mem::replace(&mut progress, describe_progress(setup, &status, &ceremony));
-        if previous != progress {
-            tracing::info!("{progress}");
-        }
+        report_progress(&mut progress, describe_progress(setup, &status, &ceremony));
     }
+}
+
+fn report_progress(last_line: &mut String, line: String) {
+    if std::mem::replace(last_line, line) != *last_line {
+        tracing::info!("{last_line}");
+    }
+}
+
+fn list_operators(setup: &SetupChain, indices: &[u32]) -> String {
+    let listed = indices.iter().take(MAX_LISTED_COUNT).map(|&index| describe_operator(setup, index as usize));
+    Vec::from_iter(listed).join(", ")
 }
 
 fn list_awaited_indices(change: &ChangeStatus) -> Vec<u32> {
@@ -173,13 +221,12 @@ fn describe_progress(setup: &SetupChain, status: &Status, ceremony: &CeremonySta
             (format!("the ceremony is at the step {:?}", change.step), list_awaited_indices(change))
         }
         _ => (
-            "the ceremony needs a quorum of operators with the same setup chain (if they have finished, see `init --without-share`)".into(),
+            "the ceremony needs a quorum of operators with the same options and order of entries (if they have finished, see `init --without-share`)".into(),
             status.down_validators.clone(),
         ),
     };
-    let listed = indices.iter().take(MAX_LISTED_COUNT).map(|&index| describe_operator(setup, index as usize));
     match indices.len() {
         0 => step,
-        count => format!("{step}, and waits for {count}: {}", Vec::from_iter(listed).join(", ")),
+        count => format!("{step}, and waits for {count}: {}", list_operators(setup, &indices)),
     }
 }

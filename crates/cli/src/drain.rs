@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::anyhow;
 use clap::Args;
-use tiercert_config::{NodeConfig, read_genesis};
+use tiercert_config::{NodeConfig, read_genesis, read_stored_epoch};
 use tiercert_node::control::{Reply, Request, send_request};
 use tiercert_types::MAX_BLOCK_EXPIRY_MS;
 
@@ -31,7 +31,8 @@ pub struct DrainArguments {
 /// After the trial, the validator waits for its accepted transactions, at most until they expire.
 fn compute_drain_timeout(config: &NodeConfig) -> anyhow::Result<Duration> {
     let genesis = read_genesis(&config.genesis)?;
-    let max_view_ms = genesis.block_interval_ms + MAX_VIEW_DELAY_COUNT * genesis.parameters.max_delay_ms;
+    let max_delay_ms = read_stored_epoch(config, &genesis)?.parameters.max_delay_ms;
+    let max_view_ms = genesis.block_interval_ms + MAX_VIEW_DELAY_COUNT * max_delay_ms;
     Ok(Duration::from_millis(MAX_TRIAL_MS + MAX_TRIAL_VIEW_COUNT * max_view_ms + MAX_BLOCK_EXPIRY_MS))
 }
 

@@ -14,7 +14,7 @@ use tiercert_config::{
     FollowerOptions, GENESIS_FILE, InitOptions, Initialization, ROSTER_ENTRY_FILE,
 };
 use tiercert_dkg::RegionMargin;
-use tiercert_types::{Genesis, Parameters};
+use tiercert_types::{Epoch, Genesis, Parameters};
 
 use crate::output::{print_json, print_line};
 
@@ -43,7 +43,8 @@ pub struct KeygenArguments {
 /// The options of `genesis` and `dkg`.
 #[derive(Args)]
 pub struct ChainArguments {
-    /// Roster entries, one or more per file. Their order sets the validators' indices.
+    /// Roster entries, one or more per file. Their order sets the validators' indices. A directory stands for its .toml
+    /// files in byte order.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     pub roster: Vec<PathBuf>,
     /// The Unix time of slot 0 [default: now].
@@ -173,6 +174,9 @@ pub struct SetAddressArguments {
     /// The validator whose address changes.
     #[arg(long)]
     index: u32,
+    /// The epoch to which --index refers. The command fails unless it is the node's latest [default: the present one].
+    #[arg(long)]
+    epoch: Option<u64>,
     /// Its new address.
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
@@ -222,7 +226,8 @@ pub fn run_genesis(arguments: GenesisArguments) -> anyhow::Result<()> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let settings = arguments.chain.create_settings(now_ms)?;
     let (mut roster, mut roster_paths) = (Vec::new(), Vec::new());
-    for path in &arguments.chain.roster {
+    let paths = tiercert_config::list_roster_files(&arguments.chain.roster)?;
+    for path in &paths {
         roster.extend(tiercert_config::read_roster(std::slice::from_ref(path))?);
         roster_paths.resize(roster.len(), path);
     }
@@ -351,9 +356,9 @@ fn initialize_follower(options: &FollowerOptions, is_archive: bool, json: bool) 
 }
 
 pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
-    let SetAddressArguments { config, index, address, listen_address, json } = arguments;
+    let SetAddressArguments { config, index, epoch, address, listen_address, json } = arguments;
     let AddressChange { epoch, old_address, listen_address } =
-        tiercert_config::change_address(&config, index, &address, listen_address)?;
+        tiercert_config::change_address(&config, epoch.map(Epoch), index, &address, listen_address)?;
     if json {
         return print_json(&json!({
             "index": index,
@@ -364,7 +369,7 @@ pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
         }));
     }
     let (name, file) = match epoch.0 {
-        0 => (index.to_string(), "genesis"),
+        0 => (index.to_string(), "genesis.json.addresses, genesis"),
         _ => (format!("{index} of epoch {epoch}"), "genesis.json.addresses"),
     };
     let listener = listen_address.map_or(String::new(), |address| format!(", and listens on {address}"));

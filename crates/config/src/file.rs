@@ -148,8 +148,13 @@ pub fn replace_public_file(path: &Path, content: &[u8]) -> Result<()> {
 }
 
 pub(crate) fn replace_file(path: &Path, content: &(impl AsRef<[u8]> + ?Sized), mode: u32) -> Result<()> {
+    replace_file_like(path, content.as_ref(), mode, path)
+}
+
+/// As [`replace_file`], with the owner of the file at `template`, and for a public file also with its mode.
+pub(crate) fn replace_file_like(path: &Path, content: &[u8], mode: u32, template: &Path) -> Result<()> {
     let path = &resolve_link(path).map_err(|cause| Error::Write { path: path.to_owned(), cause })?;
-    write_file(path, content.as_ref(), mode, |file| file.persist(path))
+    write_file(path, content, (mode, template), |file| file.persist(path))
 }
 
 /// A rename over a symbolic link would replace the link, and leave its target unchanged. The owner of a link chooses that
@@ -183,7 +188,7 @@ fn resolve_link(path: &Path) -> io::Result<PathBuf> {
 
 /// Creates `path` and its directory. Fails if the file exists, even when another process races to create it.
 pub(crate) fn create_file(path: &Path, text: &str, mode: u32) -> Result<()> {
-    write_file(path, text.as_bytes(), mode, |file| file.persist_noclobber(path))
+    write_file(path, text.as_bytes(), (mode, path), |file| file.persist_noclobber(path))
 }
 
 /// Creates `directory` and each `(name, text)` of `files` in it, for their owner only. A crash may truncate any.
@@ -209,6 +214,17 @@ pub fn write_with_one_sync(directory: &Path, write_files: impl FnOnce() -> Resul
         fs::create_dir_all(directory).and_then(|()| File::open(directory)).map_err(describe_failure)?;
     write_files()?;
     rustix::fs::syncfs(descriptor).map_err(|cause| describe_failure(cause.into()))
+}
+
+/// Returns the entries of `directory` whose name `is_selected` accepts. A missing directory has none.
+pub(crate) fn list_paths(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(Path::new(".").join(directory)) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result.and_then(Iterator::collect::<io::Result<Vec<_>>>),
+    };
+    let entries = entries.map_err(|cause| Error::Read { path: directory.to_owned(), cause })?;
+    let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
+    Ok(names.filter(|name| is_selected(name)).map(|name| directory.join(name)).collect())
 }
 
 /// Fails if `path` exists, so that a command refuses before it has written anything.
@@ -239,7 +255,7 @@ pub fn erase_file(path: &Path) -> Result<()> {
 fn write_file(
     path: &Path,
     content: &[u8],
-    mode: u32,
+    (mode, template): (u32, &Path),
     persist: impl FnOnce(tempfile::NamedTempFile) -> std::result::Result<File, tempfile::PersistError>,
 ) -> Result<()> {
     let absolute_path =
@@ -251,7 +267,7 @@ fn write_file(
             .prefix(TEMPORARY_PREFIX)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(&directory)?;
-        if let Ok(replaced) = path.metadata() {
+        if let Ok(replaced) = template.metadata() {
             // A file that root replaces must stay readable for the service. Only root may change an owner.
             let _ = fchown(&file, Some(replaced.uid()), Some(replaced.gid()));
             if mode == PUBLIC_MODE {

@@ -1,34 +1,18 @@
 //! Erases the copies of secrets that an interrupted `keygen`, `init` or `dkg` has left in a key directory.
 
-use std::{
-    fs,
-    io::ErrorKind,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-};
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use zeroize::Zeroizing;
 
 use crate::{
     Error, Result, erase_file,
-    file::{MAX_SECRET_BYTES, TEMPORARY_PREFIX},
+    file::{MAX_SECRET_BYTES, TEMPORARY_PREFIX, list_paths},
     read_text,
 };
 
 /// The directory of a setup chain has this prefix, and then this many hex digits of the chain's id.
 pub(crate) const SETUP_PREFIX: &str = "setup-";
 pub(crate) const SETUP_ID_LENGTH: usize = 8;
-
-/// Returns the entries of `directory` whose name `is_selected` accepts. A missing directory has none.
-pub(crate) fn list_paths(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> {
-    let entries = match fs::read_dir(Path::new(".").join(directory)) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        result => result.and_then(Iterator::collect::<std::io::Result<Vec<_>>>),
-    };
-    let entries = entries.map_err(|cause| Error::Read { path: directory.to_owned(), cause })?;
-    let names = entries.iter().filter_map(|entry| entry.file_name().into_string().ok());
-    Ok(names.filter(|name| is_selected(name)).map(|name| directory.join(name)).collect())
-}
 
 /// Tries every item, and returns the first error.
 pub(crate) fn try_all<T>(

@@ -26,7 +26,7 @@ mod setup_chain;
 mod spelling;
 mod vote_log;
 
-pub use address::{AddressChange, MovedAddresses, change_address};
+pub use address::{AddressChange, MovedAddresses, change_address, read_stored_epoch};
 pub use application::{APPLICATION_GENESIS_FILE, ApplicationConfig, ApplicationGenesisFile};
 pub use archive::{check_archive, mark_archive};
 pub use ceremony::{ChainSettings, create_genesis, write_dealing};
@@ -42,7 +42,7 @@ pub use joiner::{install_joiner, install_keys, install_roster_entry};
 pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_roster_entry};
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use privileges::switch_to_directory_owner;
-pub use roster::{read_roster, write_roster};
+pub use roster::{list_roster_files, read_roster, write_roster};
 pub use secrets::{CeremonyKeys, NodeKeys, erase_keys};
 pub use setup::{
     InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,

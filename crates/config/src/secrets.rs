@@ -11,8 +11,9 @@ use tiercert_types::PublicKey;
 
 use crate::{
     NodeConfig, Result, erase_file,
+    file::list_paths,
     keys::{ShareFile, read_transport_secret, read_vote_secret},
-    leftovers::{erase_leftovers, list_paths, try_all},
+    leftovers::{erase_leftovers, try_all},
     read_json, replace_json,
 };
 
@@ -22,6 +23,8 @@ pub struct CeremonyKeys {
     pub vote_secret: VoteSecret,
     /// The share of a validator of the genesis, if its file is readable.
     pub dealt_share: Option<ShareSecret>,
+    /// The shares from ceremonies that the process has used last, the latest first. Each outlasts damage to its file.
+    pub derived_shares: Vec<ShareSecret>,
 }
 
 pub struct NodeKeys {
@@ -57,7 +60,10 @@ impl NodeKeys {
             Ok(vote_secret) => {
                 let share_file = config.share_key.as_deref().and_then(|path| ShareFile::read(path).ok());
                 let dealt_share = share_file.map(|file| file.share_secret);
-                (vote_secret.get_public_key(), Some(CeremonyKeys { vote_secret, dealt_share }))
+                (
+                    vote_secret.get_public_key(),
+                    Some(CeremonyKeys { vote_secret, dealt_share, derived_shares: Vec::new() }),
+                )
             }
             Err(_) if record_path.exists() => (read_json::<ErasureRecord>(&record_path)?.vote_key, None),
             Err(error) => return Err(error),

@@ -5,7 +5,7 @@ use std::{os::unix::fs::MetadataExt, path::Path};
 use tiercert_storage::{Owner, Writer};
 use tiercert_types::{DurableState, Height, ValidatorIndex};
 
-use crate::{Error, NodeConfig, NodeKeys, Result, read_genesis};
+use crate::{Error, NodeConfig, NodeKeys, Result, file::list_paths, read_genesis};
 
 /// Marks the log as a copy, from which the validator never resumes. The floor file passes the mark on to any log
 /// that replaces this one before it has recovered.
@@ -69,14 +69,14 @@ pub fn mark_log_current(
     Ok(state.get_tip_height())
 }
 
+pub(crate) fn has_log(data_directory: &Path) -> Result<bool> {
+    Ok(!list_paths(data_directory, |name| name.ends_with(".log"))?.is_empty())
+}
+
 /// Returns `None` if the data directory does not exist or holds no segment.
 fn open_log(config: &NodeConfig) -> Result<Option<(Writer, DurableState)>> {
     let path = &config.data_dir;
-    if !path.try_exists().map_err(|cause| Error::Read { path: path.clone(), cause })? {
-        return Ok(None);
-    }
-    let mut entries = path.read_dir().map_err(|cause| Error::Read { path: path.clone(), cause })?;
-    if !entries.any(|entry| entry.is_ok_and(|entry| entry.path().extension() == Some("log".as_ref()))) {
+    if !has_log(path)? {
         return Ok(None);
     }
     check_directory_owner(path)?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 const ERASED_BYTES: usize = 512 << 10;
-/// Several times the frames of `blst`, whose largest local is a table of 32 points.
+/// `blst` was measured to use 7 KB for a multiplication in G1, and 22 KB in G2.
 const MULTIPLICATION_BYTES: usize = 64 << 10;
 /// The rest is for thread-local storage and the frames above the operation.
 const STACK_BYTES: usize = 2 * ERASED_BYTES;

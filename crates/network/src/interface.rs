@@ -29,6 +29,8 @@ pub struct PeerInfo {
     pub name: String,
     /// `host:port` of the peer's listener.
     pub address: String,
+    /// Dialled in turn with `address`, until that has answered once.
+    pub fallback_address: Option<String>,
     pub region: String,
 }
 
@@ -39,6 +41,7 @@ impl PeerInfo {
             id: member.get_peer_id(),
             name: format!("validator {index}"),
             address: member.address.clone(),
+            fallback_address: None,
             region: member.region.clone(),
         });
         entries.collect()

@@ -36,6 +36,7 @@ mod node;
 mod nonce_requests;
 mod notifier;
 mod other_peers;
+mod peer_addresses;
 mod peer_service;
 mod peers;
 mod pruning;
@@ -57,6 +58,7 @@ use std::{net::TcpListener, path::Path};
 use anyhow::{Context, Result};
 use tiercert_config::{NodeConfig, NodeKeys, NodeSetup, load_node};
 use tiercert_crypto::ShareSecret;
+pub use tiercert_protocol::get_survey_period_us;
 use tiercert_types::{Epoch, EpochInfo};
 
 pub use crate::state_sync::{SyncSummary, sync_state};

@@ -45,7 +45,16 @@ impl OtherPeers {
         callers.shuffle(&mut rand::rng());
         if let Some((id, address)) = callers.pop() {
             let name = "an unlisted node".into();
-            self.guests.insert(0, PeerInfo { id, name, address: address.to_string(), region: String::new() });
+            self.guests.insert(
+                0,
+                PeerInfo {
+                    id,
+                    name,
+                    address: address.to_string(),
+                    fallback_address: None,
+                    region: String::new(),
+                },
+            );
             self.guests.truncate(MAX_GUEST_COUNT);
         }
     }

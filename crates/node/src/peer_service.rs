@@ -5,8 +5,8 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tiercert_client::{Endpoints, Options};
-use tiercert_config::{DevelopmentConfig, MovedAddresses, NodeConfig};
+use tiercert_client::Endpoints;
+use tiercert_config::NodeConfig;
 use tiercert_crypto::TransportSecret;
 use tiercert_network::{EpochSettings, Event, Network, NetworkConfig, Priority, SUPPORTED_PROTOCOL_VERSIONS};
 use tiercert_protocol::{Envelope, Message, NextEpoch, follower::gateway::Packet};
@@ -19,6 +19,7 @@ use crate::{
     next_peers::NextPeers,
     node::Node,
     other_peers::OtherPeers,
+    peer_addresses::PeerAddresses,
     peers::PeerDirectory,
 };
 
@@ -33,8 +34,7 @@ pub struct PeerService {
     pub gateway: Arc<GatewayClient>,
     gateway_server: Arc<GatewayServer>,
     pub faults: Faults,
-    moved_addresses: MovedAddresses,
-    development: DevelopmentConfig,
+    addresses: PeerAddresses,
     listen_port: Option<u16>,
     previous: Option<Arc<EpochInfo>>,
     current: Arc<EpochInfo>,
@@ -79,18 +79,17 @@ impl PeerService {
                 false => std::net::Ipv6Addr::LOCALHOST.into(),
             });
         }
-        let own_api = Endpoints::new([format!("http://{api_address}")], Options::default())?;
+        let own_api = Endpoints::for_local_node(api_address)?;
         let (chain_id, runtime) = (node.genesis.chain_id, node.http_runtime.clone());
         let mut service = Self {
             network,
+            addresses: PeerAddresses::read_epochs(&node.config, &epochs, current.epoch)?,
             epochs: Arc::new(epochs),
             directory: PeerDirectory::new(&current),
             history: History::start(node.reader.clone(), completions.clone())?,
             gateway: GatewayClient::new(completions.clone()),
             gateway_server: GatewayServer::new(chain_id, own_api, runtime, completions.clone()),
             faults: node.config.development.faults.clone(),
-            moved_addresses: MovedAddresses::read(&node.config)?,
-            development: node.config.development.clone(),
             listen_port: node.config.listen_address.map(|address| address.port()),
             previous: None,
             current: current.clone(),
@@ -114,6 +113,7 @@ impl PeerService {
         let read_previous = || (info.epoch > Epoch::ZERO).then(|| self.epochs.read_info(info.epoch - 1))?;
         self.previous = known.cloned().or_else(read_previous);
         self.warn_of_moved_port(&info);
+        self.addresses.enter_epoch(&info);
         self.others.record_leavers([self.current.clone()], &info);
         self.others.guests.retain(|guest| info.find_index(guest.id).is_none());
         self.network.set_settings(create_settings(&info));
@@ -201,7 +201,7 @@ impl PeerService {
             ..*self.current
         });
         let epochs = [&former].into_iter().chain(&self.previous).chain(next).chain([&self.current]);
-        let members = self.directory.admit_members(epochs, &self.moved_addresses, &self.development);
+        let members = self.directory.admit_members(epochs, &self.addresses);
         self.network.set_peers(&[self.others.guests.clone(), members].concat());
         self.apply_gateway_peers();
         self.network.set_faults(&self.directory.list_blocked_ids(&self.faults), self.faults.delay_ms);

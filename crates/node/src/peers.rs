@@ -5,12 +5,13 @@ use std::{
     sync::Arc,
 };
 
-use tiercert_config::{DevelopmentConfig, MovedAddresses};
 use tiercert_network::PeerInfo;
 use tiercert_types::{
     EpochInfo, Member, PeerId, ValidatorIndex,
     development::{Faults, get_key_prefix},
 };
+
+use crate::peer_addresses::PeerAddresses;
 
 /// The members of one epoch.
 pub struct PeerDirectory {
@@ -34,15 +35,9 @@ impl PeerDirectory {
     pub fn admit_members<'a>(
         &mut self,
         epochs: impl Iterator<Item = &'a Arc<EpochInfo>>,
-        moved: &MovedAddresses,
-        development: &DevelopmentConfig,
+        addresses: &PeerAddresses,
     ) -> Vec<PeerInfo> {
-        let members =
-            epochs.flat_map(|info| PeerInfo::list_members(info).into_iter().zip(&info.members).zip(0..));
-        let peers = Vec::from_iter(members.map(|((peer, member), index)| PeerInfo {
-            address: development.translate_address(moved.get_address(member), index),
-            ..peer
-        }));
+        let peers = Vec::from_iter(epochs.flat_map(|info| addresses.list_members(info)));
         self.admitted_ids = peers.iter().map(|peer| peer.id).collect();
         peers
     }

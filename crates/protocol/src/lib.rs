@@ -77,4 +77,5 @@ pub use staleness::{ReadinessBound, get_nonce_wait_us};
 pub use supervisor::{Envelope, Standby, Supervisor};
 pub use tiercert_consensus::BlockId;
 pub use time::Time;
+pub use timeouts::get_survey_period_us;
 pub use validator::Validator;

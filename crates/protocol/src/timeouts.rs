@@ -112,17 +112,30 @@ pub struct Timeouts {
     pub view_slack_us: u64,
 }
 
+fn get_delay_us(max_delay_ms: u64) -> u64 {
+    max_delay_ms.max(50) * 1000
+}
+
+fn get_connect_us(max_delay_ms: u64) -> u64 {
+    6 * get_delay_us(max_delay_ms) + 200_000
+}
+
+/// The time between two surveys, from which a validator learns who else runs.
+pub fn get_survey_period_us(max_delay_ms: u64, validator_count: usize) -> u64 {
+    3 * get_connect_us(max_delay_ms) + PERIOD_US_PER_VALIDATOR * validator_count as u64
+}
+
 fn get_base_hedge_us(delay_us: u64) -> u64 {
     (2 * delay_us).max(200_000)
 }
 
 impl Timeouts {
     pub fn new(config: &Config) -> Self {
-        let delay_us = config.parameters.max_delay_ms.max(50) * 1000;
+        let delay_us = get_delay_us(config.parameters.max_delay_ms);
         let block_interval_us = config.slots.interval_ms * 1000;
         // A longer interval has larger blocks.
         let transfer_us = (block_interval_us.saturating_sub(500_000) / 2).min(750_000);
-        let connect_us = 6 * delay_us + 200_000;
+        let connect_us = get_connect_us(config.parameters.max_delay_ms);
         let mut timeouts = Self {
             delay_us,
             block_interval_us,
@@ -131,7 +144,7 @@ impl Timeouts {
             pull_us: 0,
             hedge_us: 0,
             connect_us,
-            survey_period_us: 3 * connect_us + PERIOD_US_PER_VALIDATOR * config.validator_count as u64,
+            survey_period_us: get_survey_period_us(config.parameters.max_delay_ms, config.validator_count),
             fallback_term_us: (7 * get_base_hedge_us(delay_us)).max(2_000_000),
             proposal_us: delay_us + 300_000,
             punctual_proposal_us: delay_us + 200_000,

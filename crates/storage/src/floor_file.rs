@@ -13,7 +13,7 @@
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tiercert_types::{Epoch, View};
+use tiercert_types::{Epoch, Hash, View};
 
 use crate::{
     directory::sync_parent,
@@ -80,6 +80,13 @@ impl Content {
         self.serialize(&mut &mut bytes[..]).expect("the content fits with every owner");
         (bytes, flags | EPOCH_LAYOUT_FLAG)
     }
+}
+
+/// Returns the epoch that the validator has reached by the file at `path`, if that is readable and of the chain `chain_id`.
+pub fn read_floor_epoch(path: PathBuf, chain_id: Hash) -> Option<Epoch> {
+    find_length(&path).ok()?.filter(|&length| length <= FILE_BYTES)?;
+    let content = Content::decode(&read_value_file(path).ok()??)?;
+    chain_id.0.starts_with(&content.chain_id_prefix).then_some(content.position.epoch)
 }
 
 pub struct FloorFile {

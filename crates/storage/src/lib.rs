@@ -31,9 +31,10 @@ mod writer;
 
 pub use archive::mark_archive;
 pub use directory::create_directory;
-pub use epochs::read_latest_epoch_start;
+pub use epochs::{read_epoch_file, read_latest_epoch_start};
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
+pub use floor_file::read_floor_epoch;
 pub use owner::Owner;
 pub use reader::Reader;
 pub use recovery::{open, open_with_limits};

@@ -39,7 +39,8 @@ pub enum EpochCommand {
 
 #[derive(Args)]
 pub struct ProposeArguments {
-    /// The entries of all validators of the next epoch. Their order sets the indices [default: the present roster].
+    /// The entries of all validators of the next epoch. Their order sets the indices. A directory stands for its
+    /// .toml files in byte order [default: the present roster].
     #[arg(long, num_args = 1.., value_name = "FILE")]
     roster: Vec<PathBuf>,
     /// The new file that receives the change.
@@ -148,11 +149,7 @@ async fn approve_change(arguments: ApproveArguments) -> anyhow::Result<()> {
             arguments.config.display()
         ))
     })?;
-    let client = Client::new(
-        read_genesis(&config.genesis)?,
-        [format!("http://{}", config.api.address)],
-        Options::default(),
-    )?;
+    let client = Client::for_local_node(read_genesis(&config.genesis)?, config.api.address)?;
     let (_, current) = fetch_current_epoch(&client).await?;
     let change = read_change(&arguments.file, client.get_genesis(), &current)?;
     if !arguments.dry_run {

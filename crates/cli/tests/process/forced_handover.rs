@@ -109,6 +109,10 @@ fn follower_and_derived_shares_outlast_a_forced_handover_of_a_later_epoch() {
     wait_for_status(&format!("http://{address}"), |status| (status.epoch, status.state) == (1, State::Ready));
     cluster.workspace.run(&format!("submit --text before --level saved {connection}"));
 
+    // They need the share of validator 2 too, which it now has only in memory.
+    let entries = fs::read_dir(&cluster.processes.get_layout().validators[&2].data_dir).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    fs::write(paths.find(|path| path.extension() == Some("share".as_ref())).unwrap(), "damaged").unwrap();
     lose_disks(&mut cluster, &[0, 1]);
     write_reports(&cluster, &[1, 2, 3]);
     cluster

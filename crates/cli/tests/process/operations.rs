@@ -167,7 +167,10 @@ fn a_backup_of_the_keys_from_before_a_move_is_restored_as_written() {
     let commands = find_commands("## Change a validator's address");
     for index in [3, 0, 1, 2] {
         let output = operators.run_commands(index, commands.lines().next().unwrap());
-        assert!(output.contains("back up its genesis and configuration again"), "{output}");
+        assert!(
+            output.contains("back up its genesis.json.addresses, genesis and configuration again"),
+            "{output}"
+        );
     }
     (0..VALIDATOR_COUNT).for_each(|index| operators.stop_node(index));
     operators.nodes = (0..VALIDATOR_COUNT).map(|index| operators.spawn_node(index)).collect();

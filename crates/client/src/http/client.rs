@@ -37,6 +37,16 @@ impl Client {
         Ok(Self { genesis, coverage, verifier, clock: Arc::default(), endpoints })
     }
 
+    /// As [`Endpoints::for_local_node`].
+    pub fn for_local_node(
+        genesis: impl Into<Arc<Genesis>>,
+        address: std::net::SocketAddr,
+    ) -> Result<Self, Error> {
+        let mut client = Self::new(genesis, [address.to_string()], Options::default())?;
+        client.endpoints.pools = Endpoints::for_local_node(address)?.pools;
+        client.with_endpoints([address.to_string()])
+    }
+
     /// Returns a client for other `urls` that shares this one's certificate cache and connections.
     pub fn with_endpoints(&self, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         let Endpoints { options, timing, pools, .. } = self.endpoints.clone();

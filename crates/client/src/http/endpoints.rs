@@ -96,6 +96,11 @@ impl Endpoints {
         Self::from_pools(urls, options, Timing::default(), Arc::default())
     }
 
+    /// Reaches the node on this machine whose API listens at `address`, past any proxy that the environment names.
+    pub fn for_local_node(address: std::net::SocketAddr) -> Result<Self, Error> {
+        Self::from_pools([address.to_string()], Options::default(), Timing::default(), Pools::without_proxy())
+    }
+
     pub(super) fn from_pools(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,

@@ -61,6 +61,7 @@ pub(super) struct Liveness {
 /// What the clients of one [`Client::new`](super::Client::new) share.
 #[derive(Default)]
 pub(super) struct Pools {
+    bypasses_proxy: bool,
     /// By `(is_loopback, is_https)`, created on demand: loading root certificates is slow.
     clients: Mutex<HashMap<(bool, bool), reqwest::Client>>,
     liveness_by_url: Mutex<HashMap<String, watch::Sender<Liveness>>>,
@@ -68,6 +69,10 @@ pub(super) struct Pools {
 }
 
 impl Pools {
+    pub(super) fn without_proxy() -> Arc<Self> {
+        Arc::new(Self { bypasses_proxy: true, ..Self::default() })
+    }
+
     fn get_pool(&self, url: &Url, options: &Options) -> reqwest::Result<reqwest::Client> {
         let key @ (is_loopback, is_https) = (is_loopback(url), url.scheme() == "https");
         let mut pools = self.clients.lock();
@@ -83,7 +88,7 @@ impl Pools {
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL);
-        if is_loopback {
+        if is_loopback || self.bypasses_proxy {
             builder = builder.no_proxy();
         }
         if !is_https {

@@ -5,6 +5,7 @@ use std::{
 };
 
 use tiercert_config::{change_address, initialize_validator, load_validator};
+use tiercert_types::Epoch;
 
 use crate::{assert_refused, edit_text, setup::initialize_one};
 
@@ -19,7 +20,7 @@ fn the_listener_follows_the_own_address_and_the_rest_of_the_file_stays() {
         (1, "192.0.2.1:9003", "0.0.0.0:9003"),
         (1, "own.example:9004", "[::]:9004"),
     ] {
-        change_address(&config_path, index, address, None).unwrap();
+        change_address(&config_path, None, index, address, None).unwrap();
         assert_eq!(load_validator(&config_path).unwrap().genesis.validators[index as usize].address, address);
         assert_eq!(fs::read_to_string(&config_path).unwrap(), original.replace("0.0.0.0:9000", expected));
     }
@@ -32,7 +33,7 @@ fn a_change_keeps_the_mode_of_each_file() {
     files
         .iter()
         .for_each(|(path, mode)| fs::set_permissions(path, fs::Permissions::from_mode(*mode)).unwrap());
-    change_address(&config_path, 1, "new:1", None).unwrap();
+    change_address(&config_path, None, 1, "new:1", None).unwrap();
     files.iter().for_each(|(path, mode)| assert_eq!(path.metadata().unwrap().mode() & 0o777, *mode));
 }
 
@@ -51,10 +52,10 @@ fn a_refused_change_writes_nothing() {
         (1, "new:1", None, "pass --listen-address"),
         (1, "new:1", "0.0.0.0:8600".parse().ok(), "both use port 8600"),
     ] {
-        assert_refused(change_address(&config_path, index, address, listen_address), expected);
+        assert_refused(change_address(&config_path, None, index, address, listen_address), expected);
     }
     assert!(read_files() == original);
-    assert_eq!(change_address(&config_path, 1, "new:1", listener).unwrap().listen_address, listener);
+    assert_eq!(change_address(&config_path, None, 1, "new:1", listener).unwrap().listen_address, listener);
 }
 
 #[test]
@@ -68,8 +69,32 @@ fn files_that_root_replaces_keep_their_owner() {
     }
     fs::remove_file(&config_path).unwrap();
     initialize_validator(&ceremony.get_init_options(1)).unwrap();
-    change_address(&config_path, 2, "new:1", None).unwrap();
+    change_address(&config_path, None, 2, "new:1", None).unwrap();
     assert_eq!(paths.map(|path| path.metadata().unwrap().uid()), [SERVICE_USER; 2]);
+}
+
+#[test]
+fn the_new_file_of_corrections_is_as_readable_as_the_genesis() {
+    let (ceremony, config_path) = initialize_one();
+    fs::set_permissions(ceremony.get_path("1/genesis.json"), fs::Permissions::from_mode(0o666)).unwrap();
+    change_address(&config_path, None, 2, "new:1", None).unwrap();
+    assert_eq!(ceremony.get_path("1/genesis.json.addresses").metadata().unwrap().mode() & 0o777, 0o666);
+}
+
+#[test]
+fn a_validator_without_a_log_needs_the_epoch_and_one_without_a_share_moves_its_listener() {
+    let (ceremony, config_path) = initialize_one();
+    fs::remove_dir_all(ceremony.get_path("1/data")).unwrap();
+    edit_text(&config_path, |text| {
+        text.replace("index = 1", "upstreams = ['http://host']").replace("share_key =", "# share_key =")
+    });
+    assert_refused(change_address(&config_path, None, 1, "new:1", None), "it has no log");
+    assert_refused(change_address(&config_path, Some(Epoch(1)), 1, "new:1", None), "but --epoch is 1");
+    let change = change_address(&config_path, Some(Epoch::ZERO), 1, "new:1", None).unwrap();
+    assert_eq!(change.listen_address, "[::]:1".parse().ok());
+    // As after `init --without-share`.
+    fs::create_dir(ceremony.get_path("1/data")).unwrap();
+    change_address(&config_path, None, 1, "new:2", None).unwrap();
 }
 
 #[test]
@@ -77,7 +102,7 @@ fn a_moved_validator_keeps_its_initial_host() {
     let (_ceremony, config_path) = initialize_one();
     for (address, expected) in [("first:1", Some("host-2")), ("second:1", Some("host-2")), ("host-2:1", None)]
     {
-        change_address(&config_path, 2, address, None).unwrap();
+        change_address(&config_path, None, 2, address, None).unwrap();
         let genesis = load_validator(&config_path).unwrap().genesis;
         assert_eq!(genesis.validators[2].initial_host.as_deref(), expected);
     }

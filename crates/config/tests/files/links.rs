@@ -16,7 +16,7 @@ fn a_replacement_edits_the_target_of_a_symbolic_link() {
         fs::rename(&link_path, ceremony.get_path(name)).unwrap();
         symlink(format!("../{name}"), link_path).unwrap();
     }
-    change_address(&config_path, 1, "new:24999", None).unwrap();
+    change_address(&config_path, None, 1, "new:24999", None).unwrap();
     for name in names {
         assert!(config_path.with_file_name(name).is_symlink());
         assert!(fs::read_to_string(ceremony.get_path(name)).unwrap().contains(":24999"));

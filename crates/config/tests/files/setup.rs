@@ -3,7 +3,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 use serde_json::json;
 use tiercert_config::{
     EntryLabels, InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current,
-    mark_log_restored, read_genesis,
+    mark_log_restored, read_genesis, read_roster,
 };
 use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate};
 
@@ -15,6 +15,20 @@ pub fn initialize_one() -> (Ceremony, PathBuf) {
     assert!(initialize_validator(&ceremony.get_init_options(1)).unwrap().is_first_log_written);
     let config_path = ceremony.get_path("1/config.toml");
     (ceremony, config_path)
+}
+
+#[test]
+fn a_directory_of_entries_is_read_in_byte_order() {
+    let ceremony = Ceremony::new();
+    let (directory, paths) = (ceremony.get_path("entries"), ceremony.get_entry_paths());
+    fs::create_dir(&directory).unwrap();
+    assert_refused(read_roster(std::slice::from_ref(&directory)), "has no .toml file");
+    for (index, name) in
+        [(2, "abn.toml"), (0, "BNP.toml"), (3, "citi.toml"), (1, "DBS.toml"), (0, "BNP.toml~")]
+    {
+        fs::copy(&paths[index], directory.join(name)).unwrap();
+    }
+    assert_eq!(read_roster(&[directory]).unwrap(), read_roster(&paths).unwrap());
 }
 
 fn read_log_state(config_path: &std::path::Path) -> DurableState {

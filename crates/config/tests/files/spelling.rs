@@ -18,13 +18,13 @@ fn every_command_refuses_a_malformed_or_multicast_host() {
             ),
             "standard notation",
         );
-        assert_refused(change_address(&config_path, 2, &address, None), "standard notation");
+        assert_refused(change_address(&config_path, None, 2, &address, None), "standard notation");
         let mut roster = read_roster(&ceremony.get_entry_paths()).unwrap();
         roster[2].address = address;
         assert_refused(create_genesis(roster, create_settings(), None), "validator 2: the host");
     }
     for host in ["10.0.0.255", "240.0.0.1", "3com.example", "10.0.0.1.example.", "cafe", "[2001:db8::1]"] {
-        change_address(&config_path, 2, &format!("{host}:9600"), None).unwrap();
+        change_address(&config_path, None, 2, &format!("{host}:9600"), None).unwrap();
     }
 }
 
@@ -33,8 +33,8 @@ fn two_notations_of_one_address_are_refused() {
     let (ceremony, config_path) = initialize_one();
     for [first, second] in [["[::1]:1", "[0::1]:1"], ["10.0.0.1:1", "[::ffff:10.0.0.1]:1"], ["a:1", "a.:01"]]
     {
-        change_address(&config_path, 2, first, None).unwrap();
-        assert_refused(change_address(&config_path, 3, second, None), "are the same address");
+        change_address(&config_path, None, 2, first, None).unwrap();
+        assert_refused(change_address(&config_path, None, 3, second, None), "are the same address");
         let mut roster = read_roster(&ceremony.get_entry_paths()).unwrap();
         [roster[0].address, roster[3].address] = [first.into(), second.into()];
         assert_refused(create_genesis(roster, create_settings(), None), "are the same address");
@@ -63,7 +63,7 @@ fn a_stored_genesis_with_typing_errors_opens_and_can_be_corrected() {
     let genesis_path = ceremony.get_path("1/genesis.json");
     edit_json(&genesis_path, "/validators/2/address", json!("127.0.0.010:1"));
     edit_json(&genesis_path, "/validators/3/address", json!("127.0.1:1"));
-    change_address(&config_path, 2, "127.0.0.10:1", None).unwrap();
+    change_address(&config_path, None, 2, "127.0.0.10:1", None).unwrap();
     load_validator(&config_path).unwrap();
     edit_json(&genesis_path, "/validators/3/region", json!("A"));
     assert_eq!(read_genesis(&genesis_path).unwrap().validators[3].region, "A");

@@ -28,6 +28,7 @@ pub enum Warning {
     OwnDuplicateKey,
     DialFailure(FailureCause),
     Fallback,
+    PreviousAddress,
 }
 
 #[derive(Default)]
@@ -70,6 +71,9 @@ impl Engine {
     /// Records a failed dial, and logs a cause that persists.
     pub(super) fn diagnose_dial_failure(&mut self, peer: PeerSlot, cause: FailureCause, error: &io::Error) {
         let state = &mut self.peers[peer];
+        if state.uses_fallback_address {
+            return;
+        }
         state.dial_failure.take_if(|failure| failure.cause != cause);
         let duration =
             state.dial_failure.get_or_insert(DialFailure { cause, since: Instant::now() }).since.elapsed();

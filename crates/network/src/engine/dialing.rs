@@ -2,6 +2,8 @@
 //!
 //! A dial connects to all addresses of the peer, and the first to answer wins. While no address answers, a
 //! further dial overlaps the last one, after half of the connect timeout, so that SYNs keep leaving in a partition.
+//!
+//! A fallback address is dialled in turn, and never together with the listed one: another process may answer there.
 
 use std::{
     io,
@@ -12,7 +14,10 @@ use std::{
 use foldhash::HashSet;
 use tiercert_types::PeerId;
 
-use super::{Engine, SocketId, Stage, Timer, diagnosis::FailureCause};
+use super::{
+    Engine, SocketId, Stage, Timer,
+    diagnosis::{FailureCause, Warning},
+};
 use crate::{
     Event, peer_slot::PeerSlot, resolver::Resolution, session::Session, shaping::SETUP_FLIGHTS, socket,
 };
@@ -55,6 +60,8 @@ impl Engine {
         self.peers[peer].attempts.clone().into_iter().for_each(|id| self.remove_connection(id, None));
         let state = &mut self.peers[peer];
         state.addresses.clear();
+        (state.uses_fallback_address, state.is_dial_unanswered, state.is_address_confirmed) =
+            (false, false, false);
         state.last_address = state.info.address.parse().ok();
         (state.resolving_since, state.last_dial_at) = (None, None);
         (state.dial_failure, state.listed_instance_id) = (None, None);
@@ -103,6 +110,7 @@ impl Engine {
         if !self.needs_dial(peer) {
             return;
         }
+        self.select_address(peer);
         let state = &mut self.peers[peer];
         let now = Instant::now();
         let is_retry = state.last_dial_at.replace(now).is_some_and(|time| now - time < BACKOFF_RESET_TIME);
@@ -110,7 +118,7 @@ impl Engine {
         let may_be_restarting = state.is_unreachable && state.retry_count < RESTART_RETRY_COUNT;
         let max_backoff = if may_be_restarting { RESTART_BACKOFF } else { MAX_BACKOFF };
         state.backoff = if is_retry { (state.backoff * 2).min(max_backoff) } else { MIN_BACKOFF };
-        match state.info.address.parse() {
+        match state.get_dialed_address().parse() {
             Ok(address) => state.addresses = vec![address],
             // The last known addresses are dialled while the name is resolved again.
             Err(_) => self.resolve_peer(peer),
@@ -118,10 +126,43 @@ impl Engine {
         self.connect_to_addresses(peer);
     }
 
+    /// Switches between the two addresses after an unanswered dial. A probe of a connected peer tests the listed one.
+    fn select_address(&mut self, peer: PeerSlot) {
+        let is_connected = self.find_primary(peer).is_some();
+        let state = &mut self.peers[peer];
+        let is_resolving = state.addresses.is_empty()
+            && state.resolving_since.is_some_and(|time| time.elapsed() < self.timeouts.handshake);
+        let is_unanswered = std::mem::replace(&mut state.is_dial_unanswered, true) && !is_resolving;
+        let uses_fallback_address = state.info.fallback_address.is_some()
+            && !state.is_address_confirmed
+            && !is_connected
+            && state.uses_fallback_address != is_unanswered;
+        if std::mem::replace(&mut state.uses_fallback_address, uses_fallback_address) != uses_fallback_address
+        {
+            state.addresses.clear();
+            state.resolving_since = None;
+        }
+    }
+
+    /// Takes the hello on a dialled connection.
+    pub(super) fn record_answered_dial(&mut self, peer: PeerSlot) {
+        let state = &mut self.peers[peer];
+        state.is_dial_unanswered = false;
+        state.is_address_confirmed |= !state.uses_fallback_address;
+        if state.uses_fallback_address && self.warnings.acquire_permit(Warning::PreviousAddress) {
+            tracing::warn!(
+                "{} answers only at its previous address {}: move it to {}, or correct the roster",
+                state.info.name,
+                state.get_dialed_address(),
+                state.info.address
+            );
+        }
+    }
+
     fn resolve_peer(&mut self, peer: PeerSlot) {
         let state = &mut self.peers[peer];
         match state.resolving_since {
-            None => match self.resolver.request_addresses(state.info.id, &state.info.address) {
+            None => match self.resolver.request_addresses(state.info.id, state.get_dialed_address()) {
                 Ok(()) => state.resolving_since = Some(Instant::now()),
                 Err(error) if state.addresses.is_empty() => {
                     self.handle_dial_failure(peer, FailureCause::Lookup, &error)
@@ -157,7 +198,8 @@ impl Engine {
                 warn_if_only_ipv6(&name, &result.unwrap_or_default());
                 continue;
             }
-            let Some(&peer) = self.slots.get(&peer).filter(|&&peer| self.peers[peer].info.address == name)
+            let Some(&peer) =
+                self.slots.get(&peer).filter(|&&peer| self.peers[peer].get_dialed_address() == name)
             else {
                 continue;
             };

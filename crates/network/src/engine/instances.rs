@@ -41,6 +41,7 @@ impl Engine {
         instance.max_protocol_version = Some(hello.max_protocol_version);
         if *is_dialed {
             self.peers[peer].listed_instance_id = instance.id;
+            self.record_answered_dial(peer);
             for id in self.select_instances(peer, |instance| instance.id == Some(hello.instance_id)) {
                 self.connections[id].instance.is_excluded = false;
             }

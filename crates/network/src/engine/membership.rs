@@ -49,7 +49,8 @@ impl Engine {
     fn update_peer(&mut self, peer: PeerSlot, info: &PeerInfo) {
         let is_cross_region = self.own_info.as_ref().is_none_or(|own| own.region != info.region);
         let state = &mut self.peers[peer];
-        let has_moved = state.info.address != info.address;
+        let has_moved =
+            (&state.info.address, &state.info.fallback_address) != (&info.address, &info.fallback_address);
         state.info.clone_from(info);
         state.injected_delay = self.shaper.get_region_delay(&info.region);
         if std::mem::replace(&mut state.is_cross_region, is_cross_region) != is_cross_region {

@@ -136,7 +136,13 @@ struct Peer {
     connections: Vec<SocketId>,
     /// Dialled connections that are not yet authenticated.
     attempts: Vec<SocketId>,
+    /// Those of [`Self::get_dialed_address`].
     addresses: Vec<SocketAddr>,
+    uses_fallback_address: bool,
+    /// Whether no hello has followed the last dial.
+    is_dial_unanswered: bool,
+    /// Whether a dial to the listed address has succeeded, which ends the use of the fallback.
+    is_address_confirmed: bool,
     /// That of its latest authenticated connection, or before any the IP address in `info`.
     last_address: Option<SocketAddr>,
     next_dial_at: Option<Instant>,
@@ -163,6 +169,14 @@ struct Peer {
 }
 
 impl Peer {
+    fn get_dialed_address(&self) -> &str {
+        self.info
+            .fallback_address
+            .as_ref()
+            .filter(|_| self.uses_fallback_address)
+            .unwrap_or(&self.info.address)
+    }
+
     fn new(info: PeerInfo) -> Self {
         Self {
             last_address: info.address.parse().ok(),
@@ -171,6 +185,9 @@ impl Peer {
             connections: Vec::new(),
             attempts: Vec::new(),
             addresses: Vec::new(),
+            uses_fallback_address: false,
+            is_dial_unanswered: false,
+            is_address_confirmed: false,
             next_dial_at: None,
             last_dial_at: None,
             backoff: Duration::ZERO,

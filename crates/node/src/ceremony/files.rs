@@ -1,12 +1,12 @@
 //! The ceremony's files in the data directory. Only the approval cannot be derived again from the chain or its archives.
 
-use std::{fs, io, os::fd::AsRawFd};
+use std::{fs, io, os::fd::AsRawFd, path::PathBuf};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tiercert_api::CeremonyStore;
-use tiercert_config::{CeremonyKeys, NodeConfig, erase_file, erase_keys, replace_public_file};
+use tiercert_config::{CeremonyKeys, NodeConfig, erase_keys, replace_public_file};
 use tiercert_crypto::{ShareSecret, VoteSecret};
 use tiercert_dkg::{ApprovedChange, Checkpoint};
 use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, Hash, Height, PublicKey};
@@ -14,6 +14,8 @@ use tiercert_types::{CeremonyBlock, Epoch, EpochInfo, Hash, Height, PublicKey};
 const APPROVAL_FILE: &str = "ceremony.approval";
 /// A file for each block of the ceremony of the present shares, named by its height. Only a node that prunes has it.
 const BLOCK_DIRECTORY: &str = "ceremony-blocks";
+/// Those of the present and the next epoch.
+const CACHED_SHARE_COUNT: usize = 2;
 
 pub struct CeremonyFiles {
     pub config: NodeConfig,
@@ -41,19 +43,31 @@ impl CeremonyFiles {
 
     /// Returns this node's share in the epoch `info`, checked against its share keys.
     pub fn read_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
-        let secrets = self.secrets.read();
-        let (CeremonyKeys { vote_secret, dealt_share }, share_keys) =
-            (secrets.as_ref()?, self.find_share_keys(info)?);
-        dealt_share.clone().filter(|share| share.get_public_keys() == share_keys).or_else(|| {
-            let sealed = self.read_value::<Vec<_>>(&format_share_name(share_keys));
-            vote_secret
-                .open_share(&sealed.inspect_err(|error| tracing::warn!("{error:#}")).ok()??, share_keys)
-        })
+        let CeremonyKeys { vote_secret, dealt_share, derived_shares } = self.secrets.read().clone()?;
+        let share_keys = self.find_share_keys(info)?;
+        let is_matching = |share: &ShareSecret| share.get_public_keys() == share_keys;
+        if let Some(share) = dealt_share.filter(is_matching) {
+            return Some(share);
+        }
+        let sealed = self.read_value::<Vec<_>>(&format_share_name(share_keys));
+        let sealed = sealed.inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten();
+        let share = sealed.and_then(|sealed| vote_secret.open_share(&sealed, share_keys)).or_else(|| {
+            let share = derived_shares.into_iter().find(is_matching)?;
+            tracing::warn!("the file of the threshold share is lost or damaged, and is written again");
+            self.write_share(&share).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            Some(share)
+        })?;
+        if let Some(CeremonyKeys { derived_shares, .. }) = &mut *self.secrets.write() {
+            derived_shares.retain(|other| !is_matching(other));
+            derived_shares.insert(0, share.clone());
+            derived_shares.truncate(CACHED_SHARE_COUNT);
+        }
+        Some(share)
     }
 
     /// The file is encrypted with the vote key, because operators copy data directories to other nodes.
     pub fn write_share(&self, share: &ShareSecret) -> Result<()> {
-        let sealed = self.get_vote_secret().expect("only a node with keys has a share").seal_share(share);
+        let sealed = self.get_vote_secret().context("the vote key is erased")?.seal_share(share);
         self.write_value(&format_share_name(&share.get_public_keys()), &sealed)
     }
 
@@ -61,18 +75,15 @@ impl CeremonyFiles {
         Some(self.secrets.read().as_ref()?.vote_secret.clone())
     }
 
+    /// Whether an earlier process has erased the vote key. It may have failed to erase another file.
+    pub fn is_vote_key_removed(&self) -> bool {
+        let is_removed = |path: &PathBuf| path.try_exists().is_ok_and(|exists| !exists);
+        self.secrets.read().is_none() && self.config.vote_key.as_ref().is_some_and(is_removed)
+    }
+
     /// Erases the vote key and all shares, in memory and on disk.
     pub fn erase_secrets(&self) -> Result<()> {
         *self.secrets.write() = None;
-        let directory = &self.config.data_dir;
-        for entry in
-            fs::read_dir(directory).with_context(|| format!("cannot list {}", directory.display()))?
-        {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "share") {
-                erase_file(&path)?;
-            }
-        }
         Ok(erase_keys(&self.config, self.vote_key.expect("only a node with keys has secrets"))?)
     }
 

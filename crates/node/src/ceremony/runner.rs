@@ -108,6 +108,11 @@ fn retry_until_success<T>(mailbox: &Mailbox, mut operation: impl FnMut() -> Resu
 }
 
 pub fn run_ceremonies(resources: &Resources, mailbox: &Mailbox) -> ! {
+    if resources.files.is_vote_key_removed()
+        && let Err(error) = resources.files.erase_secrets()
+    {
+        tracing::error!("erase the shares and their backups yourself: {error:#}");
+    }
     let mut epoch = retry_until_success(mailbox, || resources.find_first_epoch());
     loop {
         retry_until_success(mailbox, || Runner::new(resources, mailbox, epoch)?.run_epoch());

@@ -1,11 +1,11 @@
 //! `dkg`: the first keys of a chain, without a dealer.
 
-use std::fs;
+use std::{fs, io::Write, process::Command};
 
 use serde_json::Value;
 
 use super::chain::{Chain, format_roster};
-use crate::support::{Process, wait_for, wait_for_status};
+use crate::support::{EXECUTABLE, Process, wait_for, wait_for_status};
 
 fn create_operators() -> Chain {
     let chain = Chain::new();
@@ -78,6 +78,23 @@ fn operator_that_missed_the_ceremony_votes_and_gets_its_share_from_a_change() {
     chain.assert_share_is_used(3);
 }
 
+#[test]
+fn operators_wait_for_one_that_was_interrupted_after_its_attestation() {
+    let chain = create_operators();
+    let mut processes = Vec::from_iter((0..3).map(|node| spawn_dkg(&chain, node, "")));
+    wait_for_log_line(&processes[0], r#"step Attest, and waits for 1: validator 3 "bank-3" at "#);
+    // It has attested. The operator that starts last restores the quorum, and completes the ceremony.
+    drop(processes.remove(2));
+    processes.push(spawn_dkg(&chain, 3, ""));
+    wait_for_log_line(&processes[0], r#"until these have its result: validator 2 "bank-2""#);
+    // Release 0.5.0 left after 20 s, which are 100 blocks.
+    let height = wait_for_status(&chain.get_url(0), |_| true).full_height;
+    wait_for_status(&chain.get_url(0), |status| status.full_height > height + 110);
+    processes.push(spawn_dkg(&chain, 2, ""));
+    processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
+    assert!(chain.get_path(2, "share.key").exists());
+}
+
 /// To the new directory of operator 1, the running setup chain is the replay of an earlier run.
 #[test]
 fn operator_refuses_a_ceremony_that_its_key_approved_from_another_directory() {
@@ -101,6 +118,27 @@ fn operator_refuses_a_ceremony_that_its_key_approved_from_another_directory() {
     };
     assert_eq!(read_chain_id(&second_run), read_chain_id(&processes[0]));
     assert_ne!(read_chain_id(&spawn_dkg(&chain, 1, "--attempt 2")), read_chain_id(&second_run));
+}
+
+/// The namespace has no other node, and nothing listens at the proxy's port.
+#[test]
+fn operator_reaches_its_node_at_a_private_address_past_a_proxy() {
+    let create_command = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--net", "--map-root-user", "sh", "-ec"]);
+        command.arg(format!("ip link set lo up; ip address add 10.9.0.1/32 dev lo; {script}"));
+        command
+    };
+    if !create_command("").status().is_ok_and(|status| status.success()) {
+        // The test runner would hide the output of `eprintln!`.
+        return std::io::stderr().write_all(b"skipped: cannot configure a network namespace\n").unwrap();
+    }
+    let (chain, roster) = (create_operators(), format_roster(&[0, 1, 2, 3]));
+    let mut command = create_command(&format!(
+        "exec {EXECUTABLE} dkg --dir node-0 --api-address 10.9.0.1:8600 --roster{roster}"
+    ));
+    command.env("http_proxy", "http://127.0.0.1:1").env("no_proxy", "localhost");
+    wait_for_log_line(&chain.workspace.spawn_command(command), "the ceremony needs a quorum");
 }
 
 #[test]

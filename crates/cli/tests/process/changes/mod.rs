@@ -1,5 +1,6 @@
 //! Changes of the validator set on real processes, with crashes, absent validators and lost disks.
 
+mod addresses;
 mod approvals;
 pub mod chain;
 mod dkg;
@@ -44,7 +45,9 @@ fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys
 
     // Of the nodes that validator 3 knows, only a leaver runs, which has restarted without its vote key.
     chain.kill_nodes(&[0, 1, 2]);
+    chain.run_program("cp shares/share-0.key node-0/share.key");
     chain.spawn_nodes(&[0, 3]);
+    wait_for("the repeated erasure", || (!chain.get_path(0, "share.key").exists()).then_some(()));
     wait_for_erasure(&chain, 3);
     [0, 3].into_iter().for_each(|node| chain.save_transaction(node));
     assert!((4..8).all(|node| chain.get_path(node, "vote.key").exists()));
