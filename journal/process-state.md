@@ -15,6 +15,6 @@ its pool anyway. Letting a follower go on serving after `drain` keeps the old be
 by inherited readiness.
 
 **Found on the way, by reading.** A leaver answered 503 for a waiting submission that its last pass had accepted. And one second without a block counted as a stall at any
-block interval, which sent validators through the follower's role. A stall now takes two intervals too. Neither has a test of its own.
+block interval, which sent validators through the follower's role. A stall now takes two intervals too. `validator_is_stalled_only_after_two_block_intervals` tests that, and the first has no test.
 
 **Cost.** A drained follower refuses clients until `drain --undo` or a restart. With long block intervals, a validator asks its upstreams for a missed handover later.

@@ -24,6 +24,27 @@ const EPOCH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STALL_INTERVAL_COUNT: u64 = 2;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+struct StallDetector {
+    stall_duration: Duration,
+    /// The tip, and when it was first seen.
+    progress: Option<(Height, Instant)>,
+}
+
+impl StallDetector {
+    fn new(block_interval_ms: u64) -> Self {
+        Self {
+            stall_duration: Duration::from_millis(STALL_INTERVAL_COUNT * block_interval_ms),
+            progress: None,
+        }
+    }
+
+    fn poll_stall(&mut self, tip_height: Height, now: Instant) -> bool {
+        self.progress.take_if(|(height, _)| *height != tip_height);
+        let (_, seen_at) = *self.progress.get_or_insert((tip_height, now));
+        seen_at + self.stall_duration <= now
+    }
+}
+
 pub struct Repairer {
     genesis: Arc<Genesis>,
     reader: Reader,
@@ -118,18 +139,13 @@ impl Repairer {
     /// Repairs a validator's epochs. While it stores no block, this also asks the URLs and its guests whether its epoch
     /// has ended: all the peers that it knows may have left since.
     async fn watch_epochs(&self) {
-        let stall_duration = Duration::from_millis(STALL_INTERVAL_COUNT * self.genesis.block_interval_ms);
-        let (mut previous_height, mut progress_at, mut was_stalled) = (None, Instant::now(), true);
+        let (mut detector, mut was_stalled) = (StallDetector::new(self.genesis.block_interval_ms), true);
         for upstream in 0_usize.. {
             let (epoch, tip_height) = (self.reader.get_epoch(), self.reader.get_tip_height());
             if let Err(error) = self.repair_epoch(upstream).await {
                 tracing::debug!(upstream, "a repair failed: {error:#}");
             }
-            let has_progress = previous_height.replace(tip_height) != Some(tip_height);
-            if has_progress {
-                progress_at = Instant::now();
-            }
-            let is_stalled = !has_progress && progress_at.elapsed() >= stall_duration;
+            let is_stalled = detector.poll_stall(tip_height, Instant::now());
             if std::mem::replace(&mut was_stalled, is_stalled) || is_stalled {
                 let _ = self.report(Completion::Stall { is_stalled }).await;
             }
@@ -160,5 +176,19 @@ impl Repairer {
             self.report(Completion::Repair(record)).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validator_is_stalled_only_after_two_block_intervals() {
+        let (mut detector, start_time) = (StallDetector::new(2000), Instant::now());
+        let stalls = [(0, 7), (1, 7), (3, 7), (4, 7), (5, 8)].map(|(time_s, height)| {
+            detector.poll_stall(Height(height), start_time + Duration::from_secs(time_s))
+        });
+        assert_eq!(stalls, [false, false, false, true, false]);
     }
 }
