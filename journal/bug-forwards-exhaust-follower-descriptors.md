@@ -6,7 +6,7 @@
 
 **Fix.** Forwards get 32 of the 128, and what exceeds `max_connections`. That is divided by the number of URLs, since idle connections stay open. Further clients wait for a connection in turn.
 
-**Cost.** Under a hard limit below about 17,000, a follower with two upstreams serves 16 client addresses in each round trip, unless `max_connections` is lowered. The script's 23,417 submissions all got 202.
+**Cost.** Under a hard limit below about 17,000, a follower with two upstreams serves 12 to 16 client addresses in each round trip, unless `max_connections` is lowered. The script's 23,417 submissions all got 202.
 
 **Test.** `forwards_of_many_clients_stay_within_the_reserve_of_file_descriptors` in `crates/cli/tests/process/forwarding.rs`.
 

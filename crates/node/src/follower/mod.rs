@@ -53,7 +53,7 @@ use crate::{
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The bounds of the limit on batches in progress, of transactions and of chunks. Each holds one connection to an upstream.
-const MIN_FORWARD_COUNT: usize = 2;
+const MIN_FORWARD_COUNT: usize = 4;
 const MAX_FORWARD_COUNT: usize = 1024;
 /// The part of the API's reserve of file descriptors that is for those connections.
 const FORWARD_DESCRIPTOR_COUNT: usize = 32;
@@ -312,11 +312,11 @@ impl Driver<'_> {
             );
         }
         self.forwarder.poll_timers(context);
+        let connection_limit = self.forward_limit - self.chunk_posts.len().min(self.forward_limit / 2);
         // The validator that replaces this follower sends the pool itself.
-        while self.forward_answers.len() + self.chunk_posts.len().min(self.forward_limit / 2)
-            < self.forward_limit
-            && !self.follower.has_joined()
-            && let Some(Batch { key, upstream, transactions, via }) = self.forwarder.start_batch(context)
+        while !self.follower.has_joined()
+            && let Some(Batch { key, upstream, transactions, via }) =
+                self.forwarder.start_batch(connection_limit, context)
         {
             let max_expired_ms =
                 self.node.clock.read().wall_us / 1000 + genesis.block_interval_ms + MAX_CLOCK_LEAD_MS;

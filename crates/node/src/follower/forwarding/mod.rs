@@ -10,7 +10,7 @@ mod stream;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -32,6 +32,8 @@ const POOL_BLOCK_COUNT: usize = 8;
 const MIN_POOL_BYTES: usize = 32 << 20;
 /// Streams with less than an equal part may exceed that memory by this fraction.
 const RESERVE_DIVISOR: usize = 4;
+/// This fraction of the connections is for light streams, since an overloaded upstream holds a batch for up to 2 s.
+const CONNECTION_RESERVE_DIVISOR: usize = 4;
 /// A transaction that is not final after this many blocks, and after the blocks of this time, goes to another upstream.
 const MIN_STALL_BLOCK_COUNT: u64 = 6;
 const MIN_STALL_MS: u64 = 3000;
@@ -59,6 +61,10 @@ pub struct Forwarder {
     streams: BTreeMap<StreamKey, (Stream, bool)>,
     /// The streams that wait for a connection, the longest first. Some may have finished since.
     sendable_keys: VecDeque<StreamKey>,
+    /// Those of them that had less than half of an equal part of the memory at their last change.
+    light_keys: BTreeSet<StreamKey>,
+    /// The streams with an open batch: on an ordinary connection, and on one of the reserve.
+    open_keys: [BTreeSet<StreamKey>; 2],
     memory_bytes: usize,
     last_entry_id: EntryId,
     /// The entries up to this one come from the pool of this node's validator.
@@ -77,6 +83,8 @@ impl Forwarder {
             own_id,
             streams: BTreeMap::new(),
             sendable_keys: VecDeque::new(),
+            light_keys: BTreeSet::new(),
+            open_keys: Default::default(),
             memory_bytes: 0,
             last_entry_id: pool.get_last_entry_id(),
             last_inherited_id: pool.get_last_entry_id(),
@@ -140,6 +148,8 @@ impl Forwarder {
             self.memory_bytes += stream.get_memory_bytes();
             self.streams.insert(key, (stream, false));
         }
+        self.light_keys.remove(&key);
+        let stream_count = self.streams.len();
         let (stream, is_queued) = self.streams.get_mut(&key).expect("the stream was inserted");
         self.memory_bytes -= stream.get_memory_bytes();
         let result = update(stream);
@@ -151,6 +161,9 @@ impl Forwarder {
         self.scan_at = self.scan_at.into_iter().chain(stream.get_deadline()).min();
         if stream.is_sendable() && !std::mem::replace(is_queued, true) {
             self.sendable_keys.push_back(key);
+        }
+        if stream.is_sendable() && 2 * stream.get_memory_bytes() * stream_count < self.memory_bytes {
+            self.light_keys.insert(key);
         }
         result
     }
@@ -248,24 +261,40 @@ impl Forwarder {
         self.scan_at
     }
 
-    /// The caller must pass the answers to [`Self::finish_batch`].
-    pub fn start_batch(&mut self, context: Context) -> Option<Batch> {
+    fn take_sendable_key(&mut self) -> Option<StreamKey> {
         loop {
-            let (key, own_id) = (self.sendable_keys.pop_front()?, self.own_id);
-            let Some((_, is_queued)) = self.streams.get_mut(&key) else { continue };
-            *is_queued = false;
+            let key = self.sendable_keys.pop_front()?;
+            if let Some((_, is_queued)) = self.streams.get_mut(&key) {
+                *is_queued = false;
+                return Some(key);
+            }
+        }
+    }
+
+    /// At most `connection_limit` batches are open. The caller must pass the answers to [`Self::finish_batch`].
+    pub fn start_batch(&mut self, connection_limit: usize, context: Context) -> Option<Batch> {
+        let (reserve_count, own_id) = (connection_limit / CONNECTION_RESERVE_DIVISOR, self.own_id);
+        let [ordinary_count, reserved_count] = self.open_keys.each_ref().map(BTreeSet::len);
+        let needs_reserve = ordinary_count >= connection_limit - reserve_count;
+        if ordinary_count + reserved_count >= connection_limit {
+            return None;
+        }
+        loop {
+            let key = if needs_reserve { self.light_keys.pop_first()? } else { self.take_sendable_key()? };
             let batch = self.update_stream(key, context, |stream| {
                 let (upstream, transactions) =
                     stream.is_sendable().then(|| stream.start_batch(context))??;
                 Some(Batch { key, upstream, transactions, via: stream.route.format_header(own_id) })
             });
             if batch.is_some() {
+                self.open_keys[usize::from(needs_reserve)].insert(key);
                 return batch;
             }
         }
     }
 
     pub fn finish_batch(&mut self, key: StreamKey, answers: &[Answer], context: Context) {
+        self.open_keys.iter_mut().for_each(|keys| _ = keys.remove(&key));
         self.update_stream(key, context, |stream| stream.finish_batch(answers, context));
     }
 }

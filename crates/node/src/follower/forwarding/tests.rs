@@ -11,6 +11,7 @@ use super::{
 
 const OWN_ID: u64 = 0xa;
 const CLIENT: ClientId = ClientId(1);
+const CONNECTION_LIMIT: usize = 4;
 const EXPIRY_MS: u64 = 60_000;
 const NO_UPSTREAM: Outcome = Outcome::Refused(Refusal::NoUpstream);
 const OVERLOADED: Outcome = Outcome::Refused(Refusal::Overloaded);
@@ -65,7 +66,7 @@ impl Fixture {
 
     #[track_caller]
     fn expect_batch(&mut self, upstream: usize, numbers: &[u32]) -> Batch {
-        let batch = self.forwarder.start_batch(self.context).expect("a batch is due");
+        let batch = self.forwarder.start_batch(CONNECTION_LIMIT, self.context).expect("a batch is due");
         assert_eq!(
             (batch.upstream, Vec::from_iter(batch.transactions.iter().map(get_number))),
             (upstream, numbers.into())
@@ -81,7 +82,7 @@ impl Fixture {
 
     #[track_caller]
     fn expect_no_batch(&mut self) {
-        assert!(self.forwarder.start_batch(self.context).is_none());
+        assert!(self.forwarder.start_batch(CONNECTION_LIMIT, self.context).is_none());
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
@@ -261,7 +262,9 @@ fn full_pool_refuses_the_rest_of_a_heavy_client_and_has_room_for_a_light_one() {
     assert!(fixture.forwarder.memory_bytes < MIN_POOL_BYTES + (65 << 10));
     assert_eq!(fixture.submit(600..601).try_recv().unwrap(), [OVERLOADED]);
     let mut light_reply = fixture.submit_from(ClientId(2), "", 601..602);
-    while let Some(Batch { key, transactions, .. }) = fixture.forwarder.start_batch(fixture.context) {
+    while let Some(Batch { key, transactions, .. }) =
+        fixture.forwarder.start_batch(CONNECTION_LIMIT, fixture.context)
+    {
         assert!(transactions.len() < 16);
         fixture.forwarder.finish_batch(key, &vec![Accepted; transactions.len()], fixture.context);
     }
@@ -270,4 +273,18 @@ fn full_pool_refuses_the_rest_of_a_heavy_client_and_has_room_for_a_light_one() {
         [vec![Outcome::Accepted; 510], vec![OVERLOADED; 90]].concat()
     );
     assert_eq!(light_reply.try_recv().unwrap(), [Outcome::Accepted]);
+}
+
+#[test]
+fn heavy_clients_leave_a_connection_to_a_light_one_and_keep_their_turn() {
+    let mut fixture = Fixture::new(1, 0..0);
+    let numbers = Vec::from_iter(0..50);
+    (10..15).for_each(|client| drop(fixture.submit_from(ClientId(client), "", 0..50)));
+    let heavy_batches = [(); 3].map(|()| fixture.expect_batch(0, &numbers));
+    fixture.expect_no_batch();
+    (1..3).for_each(|client| drop(fixture.submit_from(ClientId(client), "", 50..51)));
+    assert_eq!(fixture.expect_batch(0, &[50]).key.client, ClientId(1));
+    fixture.expect_no_batch();
+    fixture.forwarder.finish_batch(heavy_batches[0].key, &[Accepted; 50], fixture.context);
+    assert_eq!(fixture.expect_batch(0, &numbers).key.client, ClientId(13));
 }
