@@ -17,11 +17,11 @@ export class ApplicationReader {
   ) {}
 
   /** The lookup by height works at any age, and only the lookup by id can wait. */
-  async fetchResult(id: string, height: number, level: Level): Promise<ResultProof> {
+  async fetchResult(id: string, height: number, level: Level, mayWait: boolean): Promise<ResultProof> {
     const proof = await this.#fetchJson<ResultProof>(
       `/v1/blocks/${height}/results/${id}?level=${level}`,
     ).catch((error) => {
-      if (getErrorCode(error) !== "not_found") throw error;
+      if (getErrorCode(error) !== "not_found" || !mayWait) throw error;
       return this.#fetchJson<ResultProof>(
         `/v1/transactions/${id}/result?level=${level}&wait=true&timeout_ms=${this.reader.timing.waitTimeoutMs}`,
       );

@@ -38,6 +38,7 @@ export class ReadAhead {
   constructor(
     readonly reader: Reader,
     readonly level: Level,
+    readonly signal?: AbortSignal,
   ) {}
 
   /** Returns `undefined` if the caller must request the block by itself. */
@@ -58,7 +59,9 @@ export class ReadAhead {
     this.#rangeLength = Math.min(2 * length, MAX_RANGE_LENGTH);
     if (length === 1) return;
     try {
-      this.#blocks = (await readBlockRange(this.reader, height, length, this.level)).value.blocks;
+      this.#blocks = (
+        await readBlockRange(this.reader, height, length, this.level, this.signal)
+      ).value.blocks;
     } catch {
       this.#rangeLength = 1;
       this.#firstRangeHeight = height + SINGLE_BLOCK_COUNT;
@@ -71,6 +74,7 @@ export async function readBlockRange(
   fromHeight: number,
   requestedLimit: number,
   level: Level,
+  signal?: AbortSignal,
 ): Promise<Served<BlockRange>> {
   const [limit, progress] = [Math.min(requestedLimit, MAX_RANGE_LENGTH), new Progress()];
   encodeInteger("fromHeight", fromHeight, 8);
@@ -95,5 +99,5 @@ export async function readBlockRange(
     }
     return { blocks: blocks.map(checkBlock), finality };
   };
-  return reader.endpoints.requestAny(download, { hedgeMs: reader.timing.downloadHedgeMs });
+  return reader.endpoints.download(download, { signal }, ({ blocks }) => blocks.length);
 }

@@ -1,7 +1,6 @@
 // A client that trusts the genesis and no endpoint. A faulty endpoint costs time, never a wrong answer.
 
 import { ApplicationReader } from "./application.js";
-import { rejectOnAbort } from "./attempt.js";
 import { type BatchResult, submitBatch } from "./batch.js";
 import { type BlockRange, ReadAhead, readBlockRange } from "./block-range.js";
 import {
@@ -12,7 +11,7 @@ import {
   normalizeHeader,
   normalizeHex,
 } from "./encoding.js";
-import { type FailoverListener, isPruned, type Served } from "./endpoints.js";
+import type { FailoverListener, Served } from "./endpoints.js";
 import { type FollowOptions, followChain } from "./follow.js";
 import { Progress } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
@@ -116,11 +115,11 @@ export class Client {
   ): Promise<Served<ResultProof>> {
     this.#checkApplication();
     const id = computeTransactionId(transaction);
-    return this.#reader.endpoints.retryAny(
-      (endpoint, signal) =>
-        new ApplicationReader(this.#reader, endpoint, signal).fetchResult(id, height, level),
-      timeoutMs,
-      { isPermanent: (errors) => errors.every(isPruned) },
+    const { endpoints, timing } = this.#reader;
+    return endpoints.download(
+      (endpoint, signal, isRace) =>
+        new ApplicationReader(this.#reader, endpoint, signal).fetchResult(id, height, level, !isRace),
+      { ...endpoints.buildRetryOptions(timeoutMs), hedgeMs: timing.resultHedgeMs },
     );
   }
 
@@ -189,18 +188,17 @@ export class Client {
   }
 
   /** Returns the transactions of a block that the caller has obtained from this client or verified itself. */
-  async getTransactions({ header }: FinalHeader, timeoutMs?: number): Promise<Served<Transaction[]>> {
-    const { endpoints } = this.#reader;
-    const progress = new Progress();
-    const { value, endpoint } = await endpoints.retryDownload(
-      async (endpoint, signal) => ({
-        startMs: performance.now(),
-        transactions: await this.#reader.fetchTransactions(endpoint, header, { signal, progress }),
-      }),
-      timeoutMs,
+  getTransactions(
+    { header }: FinalHeader,
+    timeoutMs?: number,
+    signal?: AbortSignal,
+  ): Promise<Served<Transaction[]>> {
+    const [{ endpoints }, progress] = [this.#reader, new Progress()];
+    return endpoints.download(
+      (endpoint, signal) => this.#reader.fetchTransactions(endpoint, header, { signal, progress }),
+      { ...endpoints.buildRetryOptions(timeoutMs), signal },
+      () => 1,
     );
-    endpoints.recordDownload(endpoint, value.startMs);
-    return { value: value.transactions, endpoint };
   }
 
   /**
@@ -237,11 +235,11 @@ export class Client {
   async *followBlocks(
     options: FollowOptions = {},
   ): AsyncGenerator<Served<FinalHeader & { transactions: Transaction[] }>, void> {
-    const readAhead = new ReadAhead(this.#reader, options.level ?? "full");
+    const readAhead = new ReadAhead(this.#reader, options.level ?? "full", options.signal);
     for await (const { value, endpoint } of this.followHeaders(options)) {
-      const read = async () =>
-        (await readAhead.findTransactions(value)) ?? (await this.getTransactions(value, Infinity)).value;
-      const transactions = await (options.signal ? rejectOnAbort(read(), options.signal) : read());
+      const transactions =
+        (await readAhead.findTransactions(value)) ??
+        (await this.getTransactions(value, Infinity, options.signal)).value;
       yield { value: { ...value, transactions }, endpoint };
     }
   }

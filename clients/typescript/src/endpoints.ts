@@ -21,7 +21,7 @@ export interface Served<T> {
 export type FailoverListener = (endpoint: string, error: unknown) => void;
 
 export interface RequestOptions {
-  /** The time during which new attempts start. By default, each endpoint gets one. */
+  /** The time during which endpoints get further attempts. Each gets its first in any case. */
   retryMs?: number;
   /** The time after which a running attempt is aborted too. */
   timeoutMs?: number;
@@ -125,9 +125,9 @@ export class Endpoints {
    * Takes a download that has just ended. The next request starts after `url` if a caller that reads every block would
    * fall behind the chain there. Each change raises the tolerance, because a new connection is in TCP slow start.
    */
-  recordDownload(url: string, startMs: number): void {
+  recordDownload(url: string, startMs: number, blockCount = 1): void {
     if (this.getPreferred().url !== url) return;
-    const { maxDownloadMs } = this.#timing;
+    const maxDownloadMs = blockCount * this.#timing.maxDownloadMs;
     this.#raceSchedule.recordDownload(performance.now() - startMs, maxDownloadMs);
     this.#downloadLagMs = Math.max(0, this.#downloadLagMs + performance.now() - startMs - maxDownloadMs);
     if (this.#downloadLagMs <= this.#toleratedIntervalCount * maxDownloadMs) return;
@@ -169,7 +169,11 @@ export class Endpoints {
     const running = new Map<Endpoint, Promise<Settled<T>>>();
     const retryTimesMs = new Map<Endpoint, number>();
     const isRejected = () => retryTimesMs.size === this.#list.length && isPermanent?.([...errors.values()]);
-    const canStart = () => !operation.signal.aborted && performance.now() < deadlineMs && !isRejected();
+    // A slow liar must not use up `retryMs`, so it ends only the repeated attempts.
+    const listCandidates = () =>
+      operation.signal.aborted || isRejected()
+        ? []
+        : remaining.filter((endpoint) => performance.now() < deadlineMs || !retryTimesMs.has(endpoint));
     const getBackoffMs = (endpoint: Endpoint) =>
       Math.max(0, (retryTimesMs.get(endpoint) ?? 0) - performance.now());
     let [latest, remaining] = [this.getPreferred(), this.listInOrder()];
@@ -199,16 +203,16 @@ export class Endpoints {
           ];
     try {
       for (startAttempt(latest); running.size > 0;) {
-        const candidates = canStart() ? remaining : [];
         const settled: Settled<T> | undefined = await this.rejectIfFrozen(
           Promise.race([...running.values(), ...hedges]),
           latest,
-          candidates,
+          listCandidates(),
           getBackoffMs(latest) + this.#timing.probeDelayMs,
         ).catch((error) => ({ endpoint: latest, error }));
         if (!settled) {
           hedges.pop();
-          if (remaining[0] && running.size === 1 && canStart()) startAttempt(remaining[0]);
+          const [next] = listCandidates();
+          if (next && running.size === 1) startAttempt(next);
           continue;
         }
         if ("value" in settled) {
@@ -224,8 +228,10 @@ export class Endpoints {
           retryTimesMs.set(endpoint, performance.now() + RETRY_DELAY_MS);
           remaining.push(endpoint);
         }
-        const next = error instanceof FrozenError ? error.substitute : remaining[0];
-        if (next && canStart()) startAttempt(next);
+        const next = listCandidates().find(
+          (other) => !(error instanceof FrozenError) || other === error.substitute,
+        );
+        if (next) startAttempt(next);
       }
     } finally {
       operation.close();
@@ -233,35 +239,56 @@ export class Endpoints {
     throw combineErrors(errors);
   }
 
-  /** Like `retryAny`. After a series of slow downloads, another endpoint gets the request too, and the faster one wins. */
-  async retryDownload<T>(
-    request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
-    timeoutMs: number | undefined,
+  /**
+   * The one failover rule of what a reader needs for every block: bodies, ranges and results. The next request starts
+   * elsewhere if the endpoint is slower than the chain, or has lost a race.
+   *
+   * `countBlocks` returns what the duration counts against. Without it the request may wait for the chain, so only a race
+   * shows that an endpoint is slow. With `isRace`, `request` must fail instead of waiting.
+   */
+  async download<T>(
+    request: (endpoint: Endpoint, signal: AbortSignal, isRace: boolean) => Promise<T>,
+    options: RequestOptions,
+    countBlocks?: (value: T) => number,
   ): Promise<Served<T>> {
-    const [race, other] = [new Attempt(undefined), this.#raceSchedule.startRace(this.listInOrder().slice(1))];
-    const { signal } = race;
-    const regular = this.retryAny(request, timeoutMs, {
+    const timeRequest = async (endpoint: Endpoint, signal: AbortSignal, isRace = false) => ({
+      startMs: performance.now(),
+      response: await request(endpoint, signal, isRace),
+    });
+    const { value, endpoint } = await this.#requestWithRace(timeRequest, {
       hedgeMs: this.#timing.downloadHedgeMs,
       isPermanent: (errors) => errors.every(isPruned),
-      signal,
+      ...options,
     });
-    if (!other) return regular;
+    if (countBlocks) this.recordDownload(endpoint, value.startMs, countBlocks(value.response));
+    else this.#raceSchedule.recordDownload(performance.now() - value.startMs, this.#timing.maxDownloadMs);
+    return { value: value.response, endpoint };
+  }
+
+  /** After a series of slow downloads, another endpoint gets the request too, and the faster one wins. */
+  async #requestWithRace<T>(
+    request: (endpoint: Endpoint, signal: AbortSignal, isRace?: boolean) => Promise<T>,
+    options: RequestOptions,
+  ): Promise<Served<T>> {
+    const other = this.#raceSchedule.startRace(this.listInOrder().slice(1));
+    if (!other) return this.requestAny(request, options);
+    const race = new Attempt(options.signal);
+    const { signal } = race;
+    const regular = this.requestAny(request, { ...options, signal });
     const changeEndpoint = (value: T) => {
       this.#preferredIndex = this.#list.indexOf(other);
       this.#raceSchedule.recordChange();
       return { value, endpoint: other.url };
     };
-    const competitor = rejectOnAbort(request(other, signal), signal).then(changeEndpoint, () => regular);
+    const competitor = rejectOnAbort(request(other, signal, true), signal).then(
+      changeEndpoint,
+      () => regular,
+    );
     return Promise.race([regular, competitor]).finally(() => race.close());
   }
 
-  /** Like `requestAny` with retries. Without `timeoutMs`, an attempt that makes progress is never aborted. */
-  retryAny<T>(
-    request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
-    timeoutMs: number | undefined,
-    options: Pick<RequestOptions, "isPermanent" | "hedgeMs" | "signal">,
-  ): Promise<Served<T>> {
-    const retryMs = timeoutMs ?? this.#timing.operationTimeoutMs;
-    return this.requestAny(request, { ...options, retryMs, timeoutMs });
+  /** Returns the options of an operation with retries. Without `timeoutMs`, an attempt that makes progress is never aborted. */
+  buildRetryOptions(timeoutMs: number | undefined): RequestOptions {
+    return { retryMs: timeoutMs ?? this.#timing.operationTimeoutMs, timeoutMs };
   }
 }

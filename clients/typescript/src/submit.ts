@@ -105,7 +105,10 @@ export async function submitTransaction(
       return outcome;
     }
   };
-  const result = (await reader.endpoints.retryAny(submit, timeoutMs, { isPermanent })).value;
+  const { endpoints, timing } = reader;
+  // A correct endpoint answers within `waitTimeoutMs`, but a faulty one can chain further requests to its answer.
+  const options = { ...endpoints.buildRetryOptions(timeoutMs), isPermanent, hedgeMs: timing.waitTimeoutMs };
+  const result = (await endpoints.requestAny(submit, options)).value;
   if (result instanceof Error) throw result;
   const { value, endpoint } = result;
   if (value.outcome !== "included") {

@@ -44,6 +44,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
     connectTimeoutMs: 750 + 2 * extraDelayMs,
     /** After this time a block is also requested from the next endpoint, since a slow answer may be padding. */
     downloadHedgeMs: 2.5 * (requestTimeoutMs + extraConnectMs),
+    /** Likewise for a result, which may wait for the next block. */
+    resultHedgeMs: waitTimeoutMs / 2,
     streamOpenTimeoutMs: heartbeatTimeoutMs + extraConnectMs,
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
     /** The wait for finality at one endpoint, as a value of the parameter `timeout_ms`. */

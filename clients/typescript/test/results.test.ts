@@ -201,3 +201,36 @@ test("on a chain with an application, the bridge pays only the transfers that ha
   await bridge.waitForCheckpoint(3);
   assert.deepEqual(bridge.readReleases().match(/"nonce":\d+/g), ['"nonce":1']);
 });
+
+test("results leave an endpoint that is slow, but within its timeout", async (context) => {
+  const { chain, validator, transactions } = createExecutedChain(["01"]);
+  const slow: RequestListener = (request, response) =>
+    void setTimeout(validator.handler, 400, request, response);
+  const { client, endpoints } = await startEndpoints(
+    context,
+    [slow, validator.handler],
+    { probeDelayMs: 500 },
+    chain.genesis,
+  );
+  for (let count = 0; count < 40; count++) {
+    if ((await client.waitForResult(transactions[0] as Transaction, 1, "saved")).endpoint === endpoints[1])
+      return;
+  }
+  assert.fail("every result came from the slow endpoint");
+});
+
+test("the bridge looks up a block's results together, and none for a paid nonce", async (context) => {
+  const { chain_id } = new MockChain([], { application }).genesis;
+  const nonces = Array.from({ length: 130 }, (_, index) => (index < 128 ? index + 1 : 1));
+  const payloads = nonces.map((nonce, index) =>
+    signTransfer({ nonce, recipient: "alice", amount: index + 1 }, chain_id, custodian.secretKey),
+  );
+  const { chain, validator } = createExecutedChain(payloads);
+  const held: (() => void)[] = [];
+  const bridge = await startBridge(context, chain.genesis, (request, response) => {
+    if (!request.url?.includes("/results/") || held.length >= 2) return validator.handler(request, response);
+    if (held.push(() => validator.handler(request, response)) === 2) for (const respond of held) respond();
+  });
+  await bridge.waitForCheckpoint(3);
+  assert.equal(new Set(validator.paths.filter((path) => path.includes("/results/"))).size, 128);
+});

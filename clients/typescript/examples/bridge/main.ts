@@ -6,7 +6,7 @@ import { parseArgs } from "node:util";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { normalizeHash } from "../../src/encoding.js";
-import { Client, type Genesis } from "../../src/index.js";
+import { Client, type Genesis, type Transaction } from "../../src/index.js";
 import { BridgeState } from "./state.js";
 import { isValidCustodianKey, parseTransfer, signTransfer } from "./transfer.js";
 import { prepareUpgrade } from "./upgrade.js";
@@ -19,6 +19,8 @@ where CHAIN is --genesis FILE --endpoint URL [--endpoint URL]...`;
 
 const MAX_GENESIS_BYTES = 64 << 20;
 const MAX_SECRET_BYTES = 1024;
+/** Each result takes a round trip, so at 100 ms this allows 1,280 transfers a second. */
+const MAX_CONCURRENT_LOOKUPS = 128;
 
 /** Reads UTF-8, without a byte order mark. */
 async function readText(path: string, maxBytes: number): Promise<string> {
@@ -44,17 +46,22 @@ async function runBridge(client: Client, genesis: Genesis, custodianKey: string,
     ...checkpoint,
   })) {
     const { height } = block.header;
-    for (const transaction of block.transactions) {
+    // An application may reject a transfer that a block includes.
+    const hasSucceeded = async (transaction: Transaction) =>
+      !genesis.application ||
+      (await client.waitForResult(transaction, height, "saved", Infinity)).value.code === 0;
+    const candidates = block.transactions.flatMap((transaction) => {
       const transfer = parseTransfer(transaction.payload, chainId, publicKey);
-      if (!transfer) continue;
-      // An application may reject a transfer that a block includes.
-      if (
-        genesis.application &&
-        (await client.waitForResult(transaction, height, "saved", Infinity)).value.code !== 0
-      )
-        continue;
-      if (state.releaseTransfer(transfer, height)) {
-        console.log(JSON.stringify({ released: transfer, height, endpoint }));
+      return transfer && !state.hasReleased(transfer) ? [{ transaction, transfer }] : [];
+    });
+    for (let index = 0; index < candidates.length; index += MAX_CONCURRENT_LOOKUPS) {
+      const group = candidates
+        .slice(index, index + MAX_CONCURRENT_LOOKUPS)
+        .filter(({ transfer }) => !state.hasReleased(transfer));
+      const successes = await Promise.all(group.map(({ transaction }) => hasSucceeded(transaction)));
+      for (const { transfer } of group.filter((_, index) => successes[index])) {
+        if (state.releaseTransfer(transfer, height))
+          console.log(JSON.stringify({ released: transfer, height, endpoint }));
       }
     }
     state.writeCheckpoint({ fromHeight: height + 1, parentHash: block.block_hash });

@@ -165,9 +165,13 @@ export class BridgeState {
     );
   }
 
+  hasReleased({ nonce }: Transfer): boolean {
+    return this.#nonces.has(nonce);
+  }
+
   /** Returns false if the transfer's nonce has been released before. After an error, the process must exit. */
   releaseTransfer(transfer: Transfer, height: number): boolean {
-    if (this.#nonces.has(transfer.nonce)) return false;
+    if (this.hasReleased(transfer)) return false;
     this.#checkReleasesFile();
     // The lock does not exclude release 0.3.0, or a host whose mount keeps its locks to itself.
     if (fs.fstatSync(this.#releases).size !== this.#releasesBytes)

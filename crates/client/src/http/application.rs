@@ -11,7 +11,10 @@ use tiercert_types::{
 use tokio::time::Instant;
 
 use super::{
-    Client, EndpointError, Error, Failure, Served, client::remove_unproved_parts, transport::fetch_large_json,
+    Client, EndpointError, Error, Failure, Served,
+    client::remove_unproved_parts,
+    download::{AttemptKind, Delivery},
+    transport::fetch_large_json,
 };
 use crate::Height;
 
@@ -63,11 +66,13 @@ impl Client {
             *latest_errors.lock() = errors.to_vec();
             !errors.iter().all(|error| matches!(error.failure, Failure::Pruned { .. }))
         };
-        let request = self.endpoints.request_with_hedging(
+        let request = self.download(
             self.get_wait_hedge_delay(),
             &total_bytes,
             Some(&should_retry),
-            |index| self.fetch_result(index, id, height, level),
+            |index, kind| async move {
+                Ok((self.fetch_result(index, id, height, level, kind).await?, Delivery::Result))
+            },
         );
         let result = tokio::time::timeout(timeout, request).await;
         result.unwrap_or_else(|_| Err(Error::Timeout(latest_errors.lock().clone())))
@@ -91,11 +96,12 @@ impl Client {
         id: &Hash,
         height: Height,
         level: Level,
+        kind: AttemptKind,
     ) -> Result<ResultProof, Failure> {
         let endpoint = &self.endpoints.list[index];
         let request = endpoint.get(&format!("/v1/blocks/{height}/results/{id}?level={level}"));
         let mut proof: ResultProof = match self.fetch_application_json(request).await {
-            Err(failure) if failure.get_code() == Some("not_found") => {
+            Err(failure) if failure.get_code() == Some("not_found") && kind == AttemptKind::Regular => {
                 let timeout_ms = self.get_wait_timeout().as_millis().min(u64::MAX.into());
                 let path =
                     format!("/v1/transactions/{id}/result?level={level}&wait=true&timeout_ms={timeout_ms}");

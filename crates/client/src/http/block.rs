@@ -1,16 +1,13 @@
 //! Block bodies, checked against their headers.
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
-};
+use std::sync::atomic::AtomicUsize;
 
 use serde::Deserialize;
 use tiercert_types::{Finality, Hash, Header, MAX_BLOCK_BYTES, Transaction, TransactionProof, merkle};
-use tokio::time::Instant;
 
 use super::{
     Client, Error, Failure, Served,
+    download::Delivery,
     endpoints::RetryPolicy,
     transport::{MAX_RESPONSE_BYTES, fetch_large_json},
 };
@@ -78,33 +75,16 @@ impl Client {
         retry_policy: RetryPolicy<'_>,
     ) -> Result<Served<VerifiedBlock>, Error> {
         let (total_bytes, hedge_delay) = (&AtomicUsize::new(0), self.get_options().hedge_delay);
-        let download = |index| async move {
-            let start = Instant::now();
+        let download = |index, _| async move {
             let block = self.fetch_block(index, height, MAX_BLOCK_JSON_BYTES, total_bytes).await?;
             if block.header.compute_hash() != *block_hash {
                 return Err(Failure::Invalid(format!(
                     "block {height} does not have block_hash {block_hash}"
                 )));
             }
-            Ok((block, start.elapsed()))
+            Ok((block, Delivery::Blocks(1)))
         };
-        let endpoints = &self.endpoints;
-        let race = async {
-            let position = endpoints.race_schedule.lock().start_race(endpoints.get_count())?;
-            let endpoint_index = endpoints.iter_indices().nth(position)?;
-            let value = download(endpoint_index).await.ok()?;
-            endpoints.preferred_index.store(endpoint_index, Ordering::Relaxed);
-            endpoints.race_schedule.lock().record_change();
-            Some(Served { value, endpoint_index })
-        };
-        let Served { value: (block, download_time), endpoint_index } = tokio::select! {
-            biased;
-            result = endpoints.request_with_hedging(hedge_delay, total_bytes, Some(retry_policy), download) => result?,
-            Some(served) = race => served,
-        };
-        let interval = Duration::from_millis(self.get_genesis().block_interval_ms);
-        self.endpoints.record_download(endpoint_index, download_time, interval);
-        Ok(Served { value: block, endpoint_index })
+        self.download(hedge_delay, total_bytes, Some(retry_policy), download).await
     }
 
     /// Fetches a block that is consistent in itself. The caller must still authenticate its header.

@@ -7,6 +7,7 @@ use tiercert_types::{Block, Finality, Header, Level, MAX_BLOCK_BYTES};
 use super::{
     Client, Error, Failure, Served, VerifiedBlock,
     block::BlockResponse,
+    download::Delivery,
     transport::{MAX_RESPONSE_BYTES, fetch_large_body},
 };
 use crate::Height;
@@ -83,7 +84,7 @@ impl Client {
     ) -> Result<Served<BlockRange>, Error> {
         let path = &format!("/v1/blocks?from_height={from_height}&limit={limit}&level={level}&format=binary");
         let (total_bytes, timeout) = (&AtomicUsize::new(0), self.endpoints.get_request_timeout());
-        let download = |index: usize| async move {
+        let download = |index: usize, _| async move {
             let request = self.endpoints.list[index].get(path);
             let body =
                 fetch_large_body(request, timeout, MAX_BLOCK_BYTES + MAX_RESPONSE_BYTES, total_bytes).await?;
@@ -114,9 +115,10 @@ impl Client {
                 }
                 expected_hash = block.header.parent_hash;
             }
+            let delivery = Delivery::Blocks(blocks.len() as u32);
             let blocks = blocks.into_iter().map(BlockResponse::check_body).collect::<Result<_, _>>()?;
-            Ok(BlockRange { blocks, finality })
+            Ok((BlockRange { blocks, finality }, delivery))
         };
-        self.endpoints.request_with_hedging(self.get_options().hedge_delay, total_bytes, None, download).await
+        self.download(self.get_options().hedge_delay, total_bytes, None, download).await
     }
 }

@@ -7,7 +7,7 @@ use std::{mem, time::Duration};
 
 use reqwest::{RequestBuilder, Response};
 use tiercert_types::Finality;
-use tokio::time::timeout;
+use tokio::{task::yield_now, time::timeout};
 
 use super::{
     Failure,
@@ -26,6 +26,8 @@ pub(super) struct EventStream {
     buffer: Vec<u8>,
     /// The number of bytes of `buffer` that have been parsed.
     offset: usize,
+    /// The number of bytes after `offset` that are known to have no newline.
+    scanned_length: usize,
     event: Event,
     /// The object that `peek_finality` has returned, until `consume_finality`.
     peeked: Option<Finality>,
@@ -44,6 +46,7 @@ impl EventStream {
             heartbeat_timeout,
             buffer: Vec::new(),
             offset: 0,
+            scanned_length: 0,
             event: Event::default(),
             peeked: None,
         })
@@ -82,6 +85,9 @@ impl EventStream {
                 timeout(self.heartbeat_timeout, self.response.chunk()).await.or(Err(Failure::Timeout))??;
             self.buffer
                 .extend_from_slice(&chunk.ok_or_else(|| Failure::Connection("the stream ended".into()))?);
+            // Another thread may refill the connection's window, so that no chunk is ever pending. The caller's timeouts
+            // and probes must run even so.
+            yield_now().await;
         }
     }
 
@@ -89,7 +95,10 @@ impl EventStream {
     fn parse_event(&mut self) -> Option<Event> {
         loop {
             let remaining = &self.buffer[self.offset..];
-            let length = remaining.iter().position(|&byte| byte == b'\n')?;
+            let scanned_length = mem::replace(&mut self.scanned_length, remaining.len());
+            let length =
+                scanned_length + remaining[scanned_length..].iter().position(|&byte| byte == b'\n')?;
+            self.scanned_length = 0;
             self.offset += length + 1;
             let line = remaining[..length].trim_ascii_end();
             if line.is_empty() {
@@ -101,5 +110,26 @@ impl EventStream {
                 self.event.data.push(b'\n');
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn comment_that_is_ready_lets_other_futures_run() {
+        let mut stream = EventStream {
+            response: axum::http::Response::new(":\n").into(),
+            heartbeat_timeout: Duration::MAX,
+            buffer: Vec::new(),
+            offset: 0,
+            scanned_length: 0,
+            event: Event::default(),
+            peeked: None,
+        };
+        assert!(stream.peek_finality().now_or_never().is_none());
     }
 }

@@ -7,6 +7,7 @@ mod block_range;
 mod change;
 mod client;
 mod clock;
+mod download;
 mod endpoints;
 mod epoch_download;
 mod epochs;

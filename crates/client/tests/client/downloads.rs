@@ -122,3 +122,12 @@ async fn an_endpoint_that_barely_exceeds_the_rate_of_the_chain_is_left_only_for_
     };
     assert_eq!(tokio::join!(read_blocks(Behavior::Honest), read_blocks(Behavior::Silent)), ((1, 2), (0, 1)));
 }
+
+#[tokio::test]
+async fn ranges_leave_an_endpoint_that_is_slower_than_the_chain() {
+    let behaviors = [Behavior::Delayed(Duration::from_millis(700)), Behavior::Honest];
+    let options = Options { probe_delay: Duration::from_secs(1), ..get_options() };
+    let (client, _endpoints) = crate::start_endpoints(&build_empty_chain(), behaviors, options);
+    client.get_blocks(1, 1, Level::Full).await.unwrap();
+    assert_eq!(client.get_blocks(1, 1, Level::Full).await.unwrap().endpoint_index, 1);
+}
