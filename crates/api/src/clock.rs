@@ -16,6 +16,9 @@ use crate::error::{ErrorCode, Result};
 pub(crate) const MAX_CLOCK_LAG_MS: u64 = 1000;
 /// How far the true time is assumed to be ahead of [`ChainTime`], when an expiry is checked against that.
 const CHAIN_TIME_SLACK_MS: u64 = 3000;
+/// How long after its slot a block is assumed to be published here, unless the local clock shows more. Each millisecond
+/// delays more rejections of CheckTx until the next block.
+const PUBLICATION_LAG_MS: u64 = 300;
 const MIN_EXPIRY_GRACE_PERIOD_MS: u64 = 3000;
 /// The grace period in multiples of `max_delay_ms`: one view that times out, and one that succeeds.
 const GRACE_PERIOD_DELAY_COUNT: u64 = 20;
@@ -72,6 +75,15 @@ impl Clock {
         })
     }
 
+    /// Returns a time after which no slot has a final block yet, at any node.
+    ///
+    /// That holds if the local clock is right, or if the latest block arrived within [`PUBLICATION_LAG_MS`] of its slot.
+    pub fn get_finality_bound_ms(&self, chain_time: Option<ChainTime>) -> u64 {
+        let (local_ms, chain_ms) = (self.get_time_ms(), chain_time.map_or(0, ChainTime::get_time_ms));
+        // A clock that is behind the chain's time is wrong, and cannot show a greater lag.
+        local_ms.max(chain_ms + if local_ms < chain_ms { MAX_CLOCK_LAG_MS } else { PUBLICATION_LAG_MS })
+    }
+
     /// Fails if `expires_at_ms` is too distant. Otherwise returns whether it has passed on the local clock.
     pub fn check_expiry(&self, expires_at_ms: u64, chain_time: Option<ChainTime>) -> Result<bool> {
         let local_ms = self.get_time_ms();
@@ -98,6 +110,18 @@ mod tests {
     use tiercert_crypto::testing::TestChain;
 
     use super::*;
+
+    #[test]
+    fn a_slow_clock_does_not_lower_the_bound_of_the_final_slots() {
+        let clock = Clock::new(&TestChain::new(4, 1).genesis);
+        for (offset_ms, lag_ms) in [(0, 5000), (-100, 250), (-300, 110), (-1000, 900), (-60_000, 900)] {
+            clock.set_offset_us(0);
+            let true_ms = clock.get_time_ms();
+            let chain_time = ChainTime { slot_time_ms: true_ms - lag_ms, published_at: Instant::now() };
+            clock.set_offset_us(1000 * offset_ms);
+            assert!(clock.get_finality_bound_ms(Some(chain_time)) >= true_ms, "offset_ms {offset_ms}");
+        }
+    }
 
     #[test]
     fn the_timeouts_cover_the_block_interval_and_the_network_delay() {

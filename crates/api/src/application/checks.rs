@@ -23,8 +23,8 @@ impl ApplicationHost {
             return Err(Refusal::Overloaded.into());
         }
         // The client may have a proof, from this node or another, of any block up to the present slot.
-        let (genesis, chain_time) = (&ledger.genesis, ledger.get_progress().chain_time);
-        let time_ms = ledger.clock.get_time_ms().max(chain_time.map_or(0, |time| time.slot_time_ms));
+        let (genesis, time_ms) =
+            (&ledger.genesis, ledger.clock.get_finality_bound_ms(ledger.get_progress().chain_time));
         let min_slot_time_ms = genesis.get_slot_time_ms(genesis.get_slot_at(time_ms));
         let results = self.application.submit_transactions(submissions, origin, min_slot_time_ms);
         Ok(async {
