@@ -225,7 +225,7 @@ fn register_http(registry: &mut Registry, api: &ApiState) {
         ("http_max_connections", "The effective limit on client connections", api.connections.get_capacity()),
         ("http_streams", "Open finality streams", api.streams.get_used()),
         ("http_waits", "Requests that wait for a transaction", api.open_waits.get_used()),
-        ("http_request_bytes", "Memory held by request bodies", api.uploads.memory.get_used_bytes()),
+        ("http_request_bytes", "Memory held by request bodies", api.uploads.budget.get_used()),
         ("http_connection_bytes", "Memory held by connections", api.connection_memory.get_used_bytes()),
         ("http_response_bytes", "Memory held by large unread responses", response_bytes),
     ];

@@ -182,7 +182,7 @@ pub(crate) async fn confirm_inclusions(
 ) {
     let late_deadline = deadline.min(Instant::now() + api.ledger.clock.expiry_grace_period);
     search_evicted(api, candidates, client, deadline).await;
-    let wait = timeout_at(late_deadline, wait_for_late(api, candidates)).await;
+    let wait = timeout_at(late_deadline, wait_for_late(api, candidates, client)).await;
     if let Err(error) = wait.unwrap_or_else(|_| Err(build_inclusion_timeout())) {
         let error = error.remove_refusal();
         list_candidates(candidates, Standing::Late).for_each(|(result, _)| *result = Err(error.clone()));
@@ -232,7 +232,7 @@ async fn search_evicted(
 }
 
 /// Returns once each late one of `candidates` is final or has an error. All share one of `max_waits`.
-async fn wait_for_late(api: &ApiState, candidates: &mut [Result<Candidate>]) -> Result<()> {
+async fn wait_for_late(api: &ApiState, candidates: &mut [Result<Candidate>], client: ClientId) -> Result<()> {
     let mut slot = None;
     loop {
         let (progress, mut is_pending) = (api.ledger.get_progress(), false);
@@ -257,7 +257,7 @@ async fn wait_for_late(api: &ApiState, candidates: &mut [Result<Candidate>]) -> 
             return Ok(());
         }
         if slot.is_none() {
-            slot = Some(api.open_waits.reserve(1)?);
+            slot = Some(api.open_waits.lease_amount(client, 1)?);
         }
         api.waits.wait_for_height(progress.get_height(Level::Preliminary) + 1, Level::Preliminary).await?;
     }

@@ -18,8 +18,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     budget::attach_guard,
+    client_budget::{ClientBudget, Lease},
     error::{ErrorCode, Result},
-    request_memory::{Lease, RequestMemory, compute_submission_cost},
 };
 
 /// The largest payload in hex, and room for the JSON around it.
@@ -29,6 +29,12 @@ const MAX_DISCARDED_BYTES: usize = 16 << 20;
 
 /// A body that has received nothing for this long is discarded for any other.
 const STALL_DURATION: Duration = Duration::from_secs(1);
+
+/// This fraction of `max_request_bytes` is for light clients.
+const RESERVE_DIVISOR: usize = 4;
+/// The least that a transaction counts, and half of what its request counts. Until its answer it takes about 300 bytes
+/// beside its payload.
+const TRANSACTION_BYTES: usize = 64;
 
 type Buffer = (Vec<u8>, Lease);
 
@@ -40,7 +46,7 @@ struct IncompleteBodies {
 }
 
 pub(crate) struct Uploads {
-    pub memory: Arc<RequestMemory>,
+    pub budget: Arc<ClientBudget>,
     timeout_ms: u64,
     incomplete: Mutex<IncompleteBodies>,
 }
@@ -75,8 +81,11 @@ impl BodyKind {
 
 impl Uploads {
     pub fn new(limits: &Limits) -> Self {
-        let memory = RequestMemory::new(limits.max_request_bytes);
-        Self { memory, timeout_ms: limits.io_timeout_ms, incomplete: Mutex::default() }
+        // The largest batch must fit beside the reserve.
+        let max_bytes = limits.max_request_bytes;
+        let reserve = (max_bytes / RESERVE_DIVISOR).min(max_bytes.saturating_sub(MAX_BATCH_BYTES));
+        let budget = ClientBudget::new("bytes of request bodies", max_bytes, reserve);
+        Self { budget, timeout_ms: limits.io_timeout_ms, incomplete: Mutex::default() }
     }
 
     /// Returns `body`, which from now on accounts for the `transaction_count` transactions in it and for `added_bytes`.
@@ -87,10 +96,10 @@ impl Uploads {
         transaction_count: usize,
         added_bytes: usize,
     ) -> Result<Bytes> {
-        match compute_submission_cost(body.len(), transaction_count) - body.len() + added_bytes {
+        match ((transaction_count + 2) * TRANSACTION_BYTES).saturating_sub(body.len()) + added_bytes {
             0 => Ok(body),
             byte_count => {
-                let mut lease = self.memory.create_lease(client);
+                let mut lease = self.budget.create_lease(client);
                 self.extend_lease(&mut lease, byte_count)?;
                 Ok(attach_guard(body, lease))
             }
@@ -98,8 +107,8 @@ impl Uploads {
     }
 
     fn extend_lease(&self, lease: &mut Lease, byte_count: usize) -> Result<()> {
-        while let Err(error) = lease.add_bytes(byte_count) {
-            if !self.discard_stalest_buffer(self.memory.get_client_bytes(lease.client)) {
+        while let Err(error) = lease.add_amount(byte_count) {
+            if !self.discard_stalest_buffer(self.budget.get_client_amount(lease.client)) {
                 return Err(error);
             }
         }
@@ -128,7 +137,7 @@ impl Uploads {
 
     async fn read_body(&self, mut body: Body, kind: BodyKind, client: ClientId) -> Result<Bytes> {
         let (mut length, mut upload) =
-            (0, Ok(self.store_buffer((Vec::new(), self.memory.create_lease(client)))));
+            (0, Ok(self.store_buffer((Vec::new(), self.budget.create_lease(client)))));
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| {
                 ErrorCode::InvalidRequest.with_message(format!("the request body is incomplete: {error}"))
@@ -159,7 +168,7 @@ impl Uploads {
         let is_discardable = |_: &u64, ((bytes, lease), data_time): &mut (Buffer, Instant)| {
             !bytes.is_empty()
                 && (now - *data_time >= STALL_DURATION
-                    || self.memory.get_client_bytes(lease.client) >= client_bytes)
+                    || self.budget.get_client_amount(lease.client) >= client_bytes)
         };
         self.incomplete.lock().buffers.extract_if(.., is_discardable).next().is_some()
     }

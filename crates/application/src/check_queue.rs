@@ -87,6 +87,10 @@ pub(crate) struct CheckQueue {
 }
 
 impl CheckQueue {
+    pub fn new(block_interval: Duration) -> Self {
+        Self { mempool: Mempool::new(block_interval), ..Self::default() }
+    }
+
     pub fn add_request(
         &mut self,
         submissions: Vec<Submission>,

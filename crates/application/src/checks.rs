@@ -32,7 +32,6 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) async fn serve_submissions(shared: &Shared) -> Infallible {
     let (mut replies, mut status, mut scans) =
         (JoinSet::new(), shared.status.subscribe(), interval(SCAN_INTERVAL));
-    shared.check_queue.lock().mempool.block_interval = shared.node.get_block_interval();
     scans.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let is_ready = status.borrow_and_update().is_ready();

@@ -23,6 +23,7 @@ use crate::{
         messages::{RequestListSnapshots, RequestLoadSnapshotChunk, RequestQuery, ResponseQuery, Snapshot},
     },
     calls::{Call, send_call},
+    check_queue::CheckQueue,
     checks::serve_submissions,
     error::{RequestError, ResultsError},
     interface::{Node, Options, Origin, Progress},
@@ -58,11 +59,11 @@ impl Application {
         })?;
         let status = watch::Sender::new(Status { progress, ..Status::default() });
         let shared = Arc::new(Shared {
+            check_queue: CheckQueue::new(node.get_block_interval()).into(),
             options,
             node,
             results_log,
             status,
-            check_queue: Default::default(),
             request_added: Default::default(),
             queue_changed: Default::default(),
         });

@@ -80,7 +80,7 @@ struct Entry {
 /// It outlasts a restart of the application.
 #[derive(Default)]
 pub(crate) struct Mempool {
-    pub block_interval: Duration,
+    block_interval: Duration,
     /// Each id is either in `checked` or in `stale`.
     entries: HashMap<Hash, Entry, IdHasher>,
     /// The transactions in the application's check state. They precede those in `stale`.
@@ -113,6 +113,10 @@ pub(crate) struct RequiredState {
 }
 
 impl Mempool {
+    pub fn new(block_interval: Duration) -> Self {
+        Self { block_interval, ..Self::default() }
+    }
+
     /// Requires a Commit of a slot at or after `slot_time_ms`, and none of the transactions withdrawn so far.
     pub fn get_required_state(&self, slot_time_ms: u64) -> RequiredState {
         RequiredState { commit_count: self.commit_count + u64::from(self.has_withdrawn), slot_time_ms }

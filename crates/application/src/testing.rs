@@ -77,6 +77,8 @@ pub struct MemoryChain {
     pub evicted_ids: Mutex<Vec<Hash>>,
     /// The `gas_wanted` of each transaction that the pool has accepted at once.
     gas_by_id: Mutex<HashMap<Hash, u64>>,
+    /// For the next start. The default is so long that no pause of a test fills the mempool.
+    pub block_interval: Mutex<Option<Duration>>,
     /// While it is set, it gets the submissions in place of the pool.
     pub pool: Mutex<Option<mpsc::Sender<PoolRequest>>>,
 }
@@ -91,7 +93,7 @@ impl Node for MemoryChain {
     }
 
     fn get_block_interval(&self) -> Duration {
-        Duration::from_millis(BLOCK_INTERVAL_MS)
+        self.block_interval.lock().unwrap_or(WAIT_TIMEOUT)
     }
 
     fn submit_transactions(

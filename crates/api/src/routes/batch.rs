@@ -24,9 +24,9 @@ use super::{
     transactions::Accepted,
 };
 use crate::{
+    client_budget::Lease,
     error::{ApiError, Result},
     json::append_json,
-    request_memory::Lease,
     state::ApiState,
     submission::{
         Candidate, JsonSubmission, Standing, check_chain_id, check_size, confirm_inclusions, submit_to_pool,
@@ -65,10 +65,10 @@ struct BinaryBatch(#[expect(dead_code, reason = "only the schema is used")] Vec<
 
 /// Accounts for the texts of the errors among `candidates` while the batch waits, and omits those that do not fit.
 fn charge_errors(api: &ApiState, client: ClientId, candidates: &mut [Result<Candidate>]) -> Lease {
-    let (mut lease, mut total_bytes) = (api.uploads.memory.create_lease(client), 0);
+    let (mut lease, mut total_bytes) = (api.uploads.budget.create_lease(client), 0);
     for error in candidates.iter_mut().filter_map(|result| result.as_mut().err()) {
         total_bytes += error.get_text_length();
-        if total_bytes >= MAX_TEXT_BYTES || lease.add_bytes(error.get_text_length()).is_err() {
+        if total_bytes >= MAX_TEXT_BYTES || lease.add_amount(error.get_text_length()).is_err() {
             *error = error.clone().omit_texts();
         }
     }

@@ -35,8 +35,13 @@ pub(super) async fn stream_chain(
 /// Wait until a final block covers a nonce, which shows that the block was built after it.
 #[utoipa::path(post, path = "/v1/replication/nonces", tag = "replication", request_body = NonceRequest,
     responses((status = 200, description = "The block's height and the nonce's path", body = NonceReceipt)))]
-pub(super) async fn relay_nonce(State(api): Api, body: Bytes) -> Result<Json<NonceReceipt>> {
-    let (NonceRequest { nonce }, _reservation) = (parse_json(&body)?, api.open_waits.reserve(1)?);
+pub(super) async fn relay_nonce(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+    body: Bytes,
+) -> Result<Json<NonceReceipt>> {
+    let (NonceRequest { nonce }, _reservation) =
+        (parse_json(&body)?, api.open_waits.lease_amount(client, 1)?);
     drop(body);
     api.nonces.wait_for_receipt(nonce, &api.commands).await.map(Json)
 }

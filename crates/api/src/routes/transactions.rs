@@ -22,7 +22,7 @@ use super::{
     support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_id, parse_json},
 };
 use crate::{
-    budget::Reservation,
+    client_budget::Lease,
     error::{ApiError, ErrorCode, Result},
     jobs::MAX_READ_DELAY,
     ledger::Lookup,
@@ -75,7 +75,7 @@ struct Wait<'a> {
     expires_at_ms: Option<u64>,
     timeout_ms: u64,
     deadline: Instant,
-    slot: Option<Reservation>,
+    slot: Option<Lease>,
 }
 
 impl<'a> Wait<'a> {
@@ -95,7 +95,7 @@ impl<'a> Wait<'a> {
     /// Counts this wait against `max_waits`, which must precede any waiting.
     fn reserve_slot(&mut self) -> Result<()> {
         if self.slot.is_none() {
-            self.slot = Some(self.api.open_waits.reserve(1)?);
+            self.slot = Some(self.api.open_waits.lease_amount(self.client, 1)?);
         }
         Ok(())
     }

@@ -169,3 +169,27 @@ async fn waiting_batches_leave_request_memory_for_a_light_client() {
         assert_eq!(validator.send(request).await.status, 202);
     }
 }
+
+#[tokio::test]
+async fn largest_batch_fits_a_request_limit_of_its_size() {
+    let validator = Validator::start_with_limits(Limits { max_request_bytes: 1 << 20, ..Limits::default() });
+    let body = Block::encode_transactions(&build_transactions(MAX_BATCH_LENGTH, 244));
+    assert_eq!(validator.send(build_binary_request(body)).await.status, 200);
+}
+
+#[tokio::test]
+async fn client_that_holds_all_waits_leaves_some_for_a_light_one() {
+    let mut validator = Validator::start_with_limits(Limits { max_waits: 160, ..Limits::default() });
+    let transactions = build_transactions(1, 8);
+    let build_wait = || build_submission("?wait=full&timeout_ms=60000", &transactions[0]);
+    let _requests = Vec::from_iter((0..160).map(|_| validator.spawn_request(build_wait())));
+    validator.wait_for_submissions(160).await;
+    validator.send(build_wait()).await.assert_error(429, "overloaded");
+    let request = validator.spawn_request(set_client(build_wait(), 1));
+    wait_until("the wait", async || {
+        request.is_finished() || validator.protocol.lock().submitted_ids.len() > 160
+    })
+    .await;
+    validator.save_block(None, &transactions);
+    assert_eq!(request.await.unwrap().status, 200);
+}

@@ -15,7 +15,7 @@ use tiercert_application::{
 };
 use tiercert_types::ClientId;
 
-use crate::mock::{Fault, start_node, store_block, wait_for_problem};
+use crate::mock::{Fault, start_node, start_node_with_block_interval, store_block, wait_for_problem};
 
 #[test]
 fn failed_query_or_snapshot_call_restarts_nothing() {
@@ -82,7 +82,7 @@ fn heavy_client_neither_displaces_nor_precedes_a_light_one() {
 
 #[test]
 fn application_that_does_not_finish_a_block_is_not_ready() {
-    let (node, mock) = start_node();
+    let (node, mock) = start_node_with_block_interval();
     mock.inject_fault("FinalizeBlock 1", Fault::Block);
     store_block(&node, &[]);
     assert_eq!(

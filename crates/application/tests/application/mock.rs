@@ -23,7 +23,7 @@ use tiercert_application::{
         messages::{self, *},
         take_frame,
     },
-    testing::{TestNode, create_options, create_transaction},
+    testing::{BLOCK_INTERVAL_MS, MemoryChain, TestNode, create_options, create_transaction},
 };
 use tiercert_types::Hash;
 
@@ -350,6 +350,16 @@ pub fn start_node_with(genesis_text: &str, prepare: impl FnOnce(&mut Options, &M
     let node = TestNode::start(options, Arc::default());
     node.wait_until_executed();
     (node, fixture)
+}
+
+/// Likewise, with the interval of the blocks' slots in place of a very long one.
+pub fn start_node_with_block_interval() -> (TestNode, Fixture) {
+    let (options, mock) = start_mock(r#"{"chain_id": "test"}"#);
+    let chain = MemoryChain::default();
+    *chain.block_interval.lock() = Some(std::time::Duration::from_millis(BLOCK_INTERVAL_MS));
+    let node = TestNode::start(options, chain.into());
+    node.wait_until_executed();
+    (node, mock)
 }
 
 pub fn start_mock(genesis_text: &str) -> (Options, Fixture) {

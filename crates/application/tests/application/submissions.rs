@@ -12,7 +12,7 @@ use tiercert_types::{
 };
 use tokio::sync::oneshot::{Receiver, Sender};
 
-use crate::mock::{Fault, Fixture, start_node, start_node_with, store_block};
+use crate::mock::{Fault, Fixture, start_node, start_node_with, start_node_with_block_interval, store_block};
 
 const REFUSED: Outcome = Refused(Refusal::Overloaded);
 const OVERLOADED: SubmissionResult = Err(CheckError::Request(RequestError::Overloaded));
@@ -126,7 +126,7 @@ fn nonce_of_a_refused_transaction_is_not_reported_as_used() {
 
 #[test]
 fn transaction_that_expires_before_the_next_slot_frees_its_nonce() {
-    let (node, mock) = start_node();
+    let (node, mock) = start_node_with_block_interval();
     let next_slot_time_ms = GENESIS_TIME_MS + 2 * BLOCK_INTERVAL_MS;
     for (payload, expires_at_ms) in [("0", next_slot_time_ms), ("1", next_slot_time_ms - 1)] {
         node.check_transaction(&Transaction { expires_at_ms, ..create_transaction(payload) }).unwrap();
@@ -192,7 +192,7 @@ fn checked_part_of_a_request_is_forwarded_and_no_part_follows_a_refusal() {
 
 #[test]
 fn light_client_passes_a_heavy_one_whose_excess_is_refused() {
-    let (node, mock) = start_node();
+    let (node, mock) = start_node_with_block_interval();
     mock.process.lock().check_delay = Duration::from_millis(1);
     let heavy_request = node.start_request(0, &build_free_transactions("heavy", 4096), 0);
     // No block ends the heavy client's entries, so its checks stop well within one interval of rechecks.
