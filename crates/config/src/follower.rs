@@ -56,9 +56,9 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
         .iter_mut()
         .try_for_each(|application| application.install_genesis(directory, &genesis))?;
     install_genesis(&directory.join(&config.genesis), &genesis)?;
-    // The service's user may not be able to create it.
-    if options.data_dir.is_some() {
-        tiercert_storage::create_directory(&config.data_dir)?;
+    // The service's user may not be able to create it, and `set-address` takes a validator's missing one for lost.
+    if options.data_dir.is_some() || options.is_without_share {
+        tiercert_storage::create_directory(&directory.join(&config.data_dir))?;
     }
     install_follower(directory, &config)?;
     Ok(config)

@@ -4,7 +4,9 @@ use std::{
     os::unix::fs::{MetadataExt, PermissionsExt, chown},
 };
 
-use tiercert_config::{change_address, initialize_validator, load_validator};
+use tiercert_config::{
+    FollowerOptions, change_address, initialize_follower, initialize_validator, load_validator,
+};
 use tiercert_types::Epoch;
 
 use crate::{assert_refused, edit_text, setup::initialize_one};
@@ -85,16 +87,23 @@ fn the_new_file_of_corrections_is_as_readable_as_the_genesis() {
 fn a_validator_without_a_log_needs_the_epoch_and_one_without_a_share_moves_its_listener() {
     let (ceremony, config_path) = initialize_one();
     fs::remove_dir_all(ceremony.get_path("1/data")).unwrap();
-    edit_text(&config_path, |text| {
-        text.replace("index = 1", "upstreams = ['http://host']").replace("share_key =", "# share_key =")
-    });
     assert_refused(change_address(&config_path, None, 1, "new:1", None), "it has no log");
     assert_refused(change_address(&config_path, Some(Epoch(1)), 1, "new:1", None), "but --epoch is 1");
-    let change = change_address(&config_path, Some(Epoch::ZERO), 1, "new:1", None).unwrap();
-    assert_eq!(change.listen_address, "[::]:1".parse().ok());
-    // As after `init --without-share`.
-    fs::create_dir(ceremony.get_path("1/data")).unwrap();
-    change_address(&config_path, None, 1, "new:2", None).unwrap();
+    change_address(&config_path, Some(Epoch::ZERO), 1, "new:1", None).unwrap();
+
+    let options = FollowerOptions {
+        directory: ceremony.get_path("2"),
+        genesis: ceremony.get_path("dealer/genesis.json"),
+        upstreams: vec!["http://host".into()],
+        is_without_share: true,
+        data_dir: None,
+        listen_address: None,
+        api_address: None,
+        application: None,
+    };
+    initialize_follower(&options).unwrap();
+    let change = change_address(&ceremony.get_path("2/config.toml"), None, 2, "new:2", None).unwrap();
+    assert_eq!(change.listen_address, "[::]:2".parse().ok());
 }
 
 #[test]
