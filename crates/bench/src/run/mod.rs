@@ -245,7 +245,7 @@ impl PreparedRun {
     fn record_history(mut self, session: &mut Session, options: &RunOptions) -> anyhow::Result<PathBuf> {
         let (plan, host, layout) =
             (self.plan.clone(), session.get_host(), self.validators.cluster.get_layout());
-        let genesis = strip_genesis(layout.genesis.clone());
+        let (genesis, client_genesis) = (strip_genesis(layout.genesis.clone()), layout.genesis.to_compact());
         let joiner_keys = validators::list_joiner_keys(layout);
         let data_directories = layout
             .validators
@@ -280,7 +280,7 @@ impl PreparedRun {
         let context = Arc::new(Context {
             plan,
             host,
-            genesis: Arc::new(header.genesis.clone()),
+            genesis: Arc::new(client_genesis),
             membership: self.validators.membership.clone(),
             api_addresses: self.endpoints.api_addresses.clone(),
             clock: self.clock.clone(),
