@@ -36,6 +36,7 @@ pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};
 pub use floor_file::read_floor_epoch;
 pub use owner::Owner;
+pub use pruning::{PrunedSegment, SegmentPruner};
 pub use reader::Reader;
 pub use recovery::{open, open_with_limits};
 pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};

@@ -33,8 +33,6 @@ pub struct Catalog {
     pub tip_height: Height,
     /// The heights up to this one are pruned. It is 0, or below the tip.
     pub pruned_height: Height,
-    /// Whether this process may delete pruned segments.
-    pub is_pruning_requested: bool,
     /// The epochs whose stored start is damaged or missing.
     pub damaged_epochs: RangeSet<u64>,
     /// The number and the file of the active segment, which stays readable across its rename.
@@ -99,7 +97,7 @@ impl Reader {
 
     /// Prunes the heights below `height`, except for the tip, and returns the earliest height.
     ///
-    /// It does no I/O. The next change of segment makes the result durable, and the steps of the [`crate::Scrubber`] delete
+    /// It does no I/O. The next change of segment makes the result durable, and a [`crate::SegmentPruner`] can delete
     /// segments after one more. A restart before that can bring heights back.
     pub fn prune_below(&self, height: Height) -> Result<Height> {
         if self.0.is_archive {
@@ -108,7 +106,6 @@ impl Reader {
         let mut catalog = self.0.catalog.lock();
         let earliest_height = height.min(catalog.tip_height);
         catalog.raise_pruned_height(earliest_height.saturating_sub(1));
-        catalog.is_pruning_requested = true;
         Ok(catalog.pruned_height + 1)
     }
 
@@ -297,6 +294,14 @@ impl Reader {
         let payload: FinalPayload = self.read_value(self.0.index.read_extent(height).ok()?).ok()??;
         let block: FinalBlock = borsh::from_slice(&self.assemble_payload(payload).ok()?).ok()?;
         (block.block.header.get_height() == height).then_some(block)
+    }
+
+    /// As [`Self::read_final_encoded`], for a pruned height whose segments still exist.
+    pub(crate) fn read_pruned_block(&self, height: Height) -> Option<Vec<u8>> {
+        let recent = self.0.catalog.lock().recent.get(&height).copied();
+        let payload: FinalPayload =
+            self.read_value(recent.or_else(|| self.0.index.read_extent(height).ok())?).ok()??;
+        (payload.header.get_height() == height).then(|| self.assemble_payload(payload).ok())?
     }
 
     fn assemble_payload(&self, payload: FinalPayload) -> Result<Vec<u8>> {

@@ -14,7 +14,6 @@ use crate::{
     error::{IoContext, Result, tolerate_corruption, tolerate_damage},
     file::{NamedFile, find_length},
     format::{Extent, SegmentHeader},
-    pruning::Pruner,
     reader::{MIN_SCRUB_BYTES, Reader, Shared},
     sealed::{MissingSegments, find_missing_segments, find_pending_heights, list_successor_headers},
     value_file::{read_value_file, write_value_file},
@@ -70,7 +69,6 @@ pub struct Scrubber {
     active_check: ActiveCheck,
     /// The stored starts of the epochs from 1 to this one await their check.
     unchecked_epoch: Epoch,
-    pruner: Pruner,
     /// The heights that are read before the pass, at the highest rate.
     suspects: RangeSet<u64>,
     missing: MissingSegments,
@@ -268,7 +266,6 @@ impl Scrubber {
             period_steps: rand::random_range(PERIOD_STEPS / 2..=PERIOD_STEPS),
             active_check: ActiveCheck::new(active.number),
             unchecked_epoch: Epoch::ZERO,
-            pruner: Pruner::default(),
             suspects,
             missing,
             progress_file,
@@ -284,8 +281,7 @@ impl Scrubber {
         let index_result = self.reader.0.index.restore_dropped_pages(&self.reader.0.directory);
         let result =
             self.check_suspects().and_then(|()| self.continue_pass()).and_then(|()| self.check_epochs());
-        let pruning_result = self.pruner.run_step(&self.reader);
-        self.store_progress().and(result).and(index_result).and(pruning_result)
+        self.store_progress().and(result).and(index_result)
     }
 
     /// Has the writer leave a segment from which a restart could not recover the votes.

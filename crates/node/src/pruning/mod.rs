@@ -1,4 +1,4 @@
-//! The `pruning` thread: it raises the log's earliest height as far as every rule allows. The scrub deletes the files.
+//! The `pruning` thread: it raises the log's earliest height as far as every rule allows, and deletes the files below it.
 
 pub mod archives;
 pub mod ceremonies;
@@ -16,7 +16,8 @@ use std::{
 use anyhow::{Context, Result};
 use tiercert_api::{ApplicationHost, PruningLimit};
 use tiercert_client::{Endpoints, Options};
-use tiercert_types::Height;
+use tiercert_storage::{Reader, SegmentPruner};
+use tiercert_types::{Genesis, Height};
 use tokio::{
     runtime::Builder,
     task::spawn_blocking,
@@ -24,13 +25,14 @@ use tokio::{
 };
 
 use self::{
+    archives::find_archived_height,
     ceremonies::CeremonyKeeper,
     gap::{confirm_gap, record_confirmed_gap},
     rules::{Limit, Rules},
 };
 use crate::{ceremony::Resources, threads::spawn_thread, ticker::Ticker};
 
-/// That of the scrub, which deletes one segment in each step.
+/// Each step deletes at most one segment.
 const STEP_INTERVAL: Duration = Duration::from_secs(2);
 /// For the application's list of snapshots.
 const APPLICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,6 +41,8 @@ const WARNING_STEP_COUNT: u32 = 15;
 const RETENTION_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// The archives read the blocks of one step, which must not delay the check of the ceremony for long.
 const MAX_STEP_HEIGHTS: u64 = 4096;
+/// The most that one step reads to make pruned blocks readable again.
+const MAX_RESTORED_BYTES: u64 = 64 << 20;
 
 struct Pruner {
     resources: Resources,
@@ -48,6 +52,7 @@ struct Pruner {
     /// It must not keep the application's process alive.
     application: Option<Weak<ApplicationHost>>,
     ceremonies: CeremonyKeeper,
+    segments: SegmentPruner,
     is_gap_confirmed: bool,
 }
 
@@ -68,10 +73,11 @@ pub fn start_pruning(
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let urls = files.config.list_history_urls();
     let sources = (!urls.is_empty()).then(|| Endpoints::new(&urls, Options::default())).transpose()?;
+    let segments = SegmentPruner::new(reader.clone());
     let ceremonies = CeremonyKeeper::new(reader, genesis, files, Some(ledger.clone()));
     let application = application.map(Arc::downgrade);
     let mut pruner =
-        Pruner { resources, archives, sources, application, ceremonies, is_gap_confirmed: false };
+        Pruner { resources, archives, sources, application, ceremonies, segments, is_gap_confirmed: false };
     spawn_thread("pruning", move || {
         let (mut ticker, mut failure_count) = (Ticker::new(STEP_INTERVAL), 0);
         loop {
@@ -115,6 +121,28 @@ pub async fn warn_while_past_retention(Resources { genesis, reader, ledger, .. }
     }
 }
 
+/// Pruned blocks stay on the disk for some segments, and an archive may lose its copy meanwhile. So the archives read a
+/// segment's blocks again just before its deletion. If they lack any pruned block, all that still exist are served again.
+async fn delete_or_restore_blocks(
+    segments: &mut SegmentPruner,
+    reader: &Reader,
+    genesis: &Genesis,
+    archives: Option<&Endpoints>,
+) -> Result<()> {
+    let pruned_height = reader.get_earliest_height() - 1;
+    if pruned_height == Height::ZERO {
+        return Ok(());
+    }
+    let segment = segments.find_pruned_segment()?;
+    let heights = segment.as_ref().map_or(Height(1)..=Height::ZERO, |segment| segment.heights.clone());
+    let archived_height = find_archived_height(archives, &genesis.chain_id, heights).await?;
+    if archived_height < pruned_height {
+        segments.restore_heights(archived_height + 1, MAX_RESTORED_BYTES);
+        return Ok(());
+    }
+    Ok(segment.map_or(Ok(()), |segment| segments.delete_segment(segment))?)
+}
+
 impl Pruner {
     /// Fails with the rule that has kept blocks beyond `retain_blocks`.
     async fn run_step(&mut self) -> Result<(), Limit> {
@@ -142,6 +170,7 @@ impl Pruner {
         if archives.is_none() || ledger.has_damaged_files() {
             return ceremony_height.map(drop).map_err(describe_failure(PruningLimit::Ceremony));
         }
+        let deletion = delete_or_restore_blocks(&mut self.segments, reader, genesis, archives).await;
         let (retain_blocks, saved_height) =
             (ledger.get_epoch_info().retain_blocks, Height(ledger.get_status().saved_height));
         let read_slot =
@@ -156,7 +185,7 @@ impl Pruner {
             )
             .await;
         reader.prune_below(height).expect("the directory is no archive");
-        limit.map_or(Ok(()), Err)
+        limit.map_or(deletion.map_err(describe_failure(PruningLimit::Archives)), Err)
     }
 
     /// Also deletes the results of the blocks that are pruned already.

@@ -2,7 +2,7 @@
 
 use std::{os::unix::fs::MetadataExt, thread};
 
-use tiercert_storage::{Error, Reader, Result, Scrubber, Writer, mark_archive};
+use tiercert_storage::{Error, Reader, Result, Scrubber, SegmentPruner, Writer, mark_archive};
 use tiercert_types::{Epoch, Height, Record, View, Vote, VoteKind};
 
 use crate::{
@@ -27,12 +27,17 @@ fn append_height(writer: &mut Writer, height: u64) -> Result<()> {
     writer.sync()
 }
 
+pub fn delete_one_segment(pruner: &mut SegmentPruner) -> Result<()> {
+    pruner.find_pruned_segment()?.map_or(Ok(()), |segment| pruner.delete_segment(segment))
+}
+
 /// Runs a node that keeps [`RETAINED_COUNT`] blocks below its tip, up to `last_height`.
 pub fn run_pruning_node(mut writer: Writer, reader: &Reader, last_height: u64) -> Result<()> {
-    let mut scrubber = Scrubber::start(reader.clone())?;
+    let (mut scrubber, mut pruner) = (Scrubber::start(reader.clone())?, SegmentPruner::new(reader.clone()));
     for height in reader.get_tip_height().0 + 1..=last_height {
         append_height(&mut writer, height)?;
         reader.prune_below(Height(height).saturating_sub(RETAINED_COUNT))?;
+        delete_one_segment(&mut pruner)?;
         scrubber.run_step()?;
     }
     Ok(())
@@ -105,7 +110,8 @@ fn crash_at_any_sync_loses_no_retained_block_and_shows_no_damage() {
 fn power_cut_at_any_step_of_a_deletion_loses_no_retained_block_and_shows_no_damage() {
     let (log, heights) = (create_pruned_log(258), 259..=272);
     let (mut writer, reader, _) = log.open();
-    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    let (mut scrubber, mut pruner) =
+        (Scrubber::start(reader.clone()).unwrap(), SegmentPruner::new(reader.clone()));
     let (disk, mut state_count) = (Disk::observe(log.directory.path()), 0);
     let oldest_name = log.take_snapshot().remove(0).0;
     let is_first_page_free = || log.read_file(INDEX)[..4096] == [0; 4096];
@@ -115,6 +121,7 @@ fn power_cut_at_any_step_of_a_deletion_loses_no_retained_block_and_shows_no_dama
         let mut states =
             Vec::from_iter(disk.take_crash_states().into_iter().map(|files| (height - 1, files)));
         reader.prune_below(Height(height - RETAINED_COUNT)).unwrap();
+        delete_one_segment(&mut pruner).unwrap();
         scrubber.run_step().unwrap();
         states.extend(disk.take_crash_states().into_iter().map(|files| (height, files)));
         for (synced_height, files) in states {
@@ -174,7 +181,7 @@ fn pruned_log_without_its_segments_refuses_to_start_until_they_are_back() {
 }
 
 #[test]
-fn backlog_is_deleted_by_the_scrub_one_segment_at_a_time_and_only_on_request() {
+fn backlog_is_deleted_one_segment_at_a_time_and_only_on_request() {
     let mut log = TestLog::create_with_heights(SMALL_SEGMENT_FRAMES, 2);
     log.commit(&[Record::EpochStart(build_epoch_start(1, 2))]);
     let (mut writer, reader, _) = log.open();
@@ -188,7 +195,7 @@ fn backlog_is_deleted_by_the_scrub_one_segment_at_a_time_and_only_on_request() {
     for _ in 0..10 {
         let ((writer, reader, _), segment_count) = (log.open(), count_segments(&log));
         reader.prune_below(Height(30)).unwrap();
-        Scrubber::start(reader).unwrap().run_step().unwrap();
+        delete_one_segment(&mut SegmentPruner::new(reader)).unwrap();
         drop(writer);
         assert_eq!(count_segments(&log), segment_count - 1);
         assert!(assert_no_damage(&log).read_epoch_start(Epoch(1)).unwrap().is_some());
@@ -314,4 +321,27 @@ fn pruned_heights_return_only_once_all_their_blocks_are_durable() {
     run_pruning_node(writer, &reader, 80).unwrap();
     drop(reader);
     assert!(assert_no_damage(&log).get_earliest_height() > Height(60));
+}
+
+#[test]
+fn restored_heights_are_not_deleted_until_their_pruning_is_durable_again() {
+    let log = create_pruned_log(20);
+    let (mut writer, reader, _) = log.open();
+    (21..=60).for_each(|height| append_height(&mut writer, height).unwrap());
+    reader.prune_below(Height(55)).unwrap();
+    (0..2).for_each(|_| writer.start_segment().unwrap());
+    let mut pruner = SegmentPruner::new(reader.clone());
+    assert!(pruner.find_pruned_segment().unwrap().is_some());
+    pruner.restore_heights(Height(50), u64::MAX);
+    assert_eq!(reader.get_earliest_height(), Height(50));
+    pruner.restore_heights(Height(1), u64::MAX);
+    let earliest_height = reader.get_earliest_height();
+    assert!((2..=14).contains(&earliest_height.0), "{earliest_height}");
+
+    (0..3).for_each(|_| delete_one_segment(&mut pruner).unwrap());
+    writer.start_segment().unwrap();
+    reader.prune_below(Height(55)).unwrap();
+    (0..3).for_each(|_| delete_one_segment(&mut pruner).unwrap());
+    drop((writer, reader, pruner));
+    assert_eq!(assert_no_damage(&log).get_earliest_height(), earliest_height);
 }

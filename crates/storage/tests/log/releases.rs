@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use tempfile::TempDir;
-use tiercert_storage::{Error, FORMAT_VERSION, Reader, Scrubber, Writer, open};
+use tiercert_storage::{Error, FORMAT_VERSION, Reader, SegmentPruner, Writer, open};
 use tiercert_types::{DurableState, Hash, Height, Record, ValidatorIndex, View};
 
 use crate::test_log::{ACTIVE, CHAIN, INDEX};
@@ -80,11 +80,11 @@ fn floor_file_still_shows_a_rollback_and_its_owner() {
 fn segments_can_be_pruned() {
     let directory = copy_fixture();
     let (mut writer, reader, _) = open_log(&directory);
-    let mut scrubber = Scrubber::start(reader.clone()).unwrap();
+    let mut pruner = SegmentPruner::new(reader.clone());
     writer.append(&[Record::Final(CHAIN.build_final(17))]).unwrap();
     reader.prune_below(Height(17)).unwrap();
     (0..2).for_each(|_| writer.start_segment().unwrap());
-    (0..2).for_each(|_| scrubber.run_step().unwrap());
+    (0..2).for_each(|_| crate::pruning::delete_one_segment(&mut pruner).unwrap());
     drop(writer);
     assert!(!directory.path().join("0000000002.log").exists());
     let (_, reader, _) = open_log(&directory);

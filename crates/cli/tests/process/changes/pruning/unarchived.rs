@@ -180,3 +180,24 @@ fn archive_from_sync_state_supplies_the_ceremony_of_the_present_shares() {
         borsh::from_slice::<Checkpoint>(&fetch_bytes(&url)?).unwrap().has_started_change().then_some(())
     });
 }
+
+#[test]
+fn archive_with_a_new_disk_gets_the_pruned_blocks_that_are_not_deleted_yet() {
+    let mut chain = Chain::new();
+    chain.start_in_past(OPTIONS, None);
+    // The first block of an epoch needs no checkpoint, so the blocks before it can be pruned at once.
+    chain.change_members(&VALIDATORS, "");
+    VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
+    chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, 2));
+    chain.erase_data(ARCHIVE);
+    // After two more epochs, and so segments, the first segment is due for deletion.
+    (0..2).for_each(|_| chain.change_members(&VALIDATORS, ""));
+    chain.wait_for_archive_limit(0);
+    let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height + 60;
+    wait_for_status(&chain.get_url(0), |status| status.saved_height > height);
+    assert!(chain.get_path(0, "data/0000000001.log").exists());
+
+    chain.spawn_nodes(&[ARCHIVE]);
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > height);
+}
