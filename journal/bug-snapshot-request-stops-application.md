@@ -7,7 +7,7 @@
 **Cause.** The route passed any arguments on, and a failure of any of the four connections restarted the application.
 
 **Fix.** Only a chunk of a listed snapshot is loaded. A failure of the query or snapshot connection now ends only that connection, so a query that raises an exception restarts nothing
-either. Clients take turns on both, since one with 256 calls got all others refused.
+either. After an exception the connection is kept if it still works, since some applications exit when one closes. Clients take turns on both, since one with 256 calls got all others refused.
 
 **Cost.** One ListSnapshots call for each chunk.
 

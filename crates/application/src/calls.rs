@@ -16,7 +16,7 @@ use tokio::{
         mpsc::{self, error::TrySendError},
         oneshot,
     },
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -28,6 +28,8 @@ use crate::{
 pub(crate) const MAX_QUEUED_CALLS: usize = 256;
 /// Bounds the rate at which a client's failing calls open connections.
 const REOPEN_DELAY: Duration = Duration::from_millis(20);
+/// How long an application that has raised an exception gets to answer the Flush request behind the call.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client can repeat a failing call at any rate.
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -150,7 +152,19 @@ async fn forward_calls(
         if reply.is_closed() {
             continue;
         }
-        let response = waiting.collect_during(queue, connection.send_request(request.clone())).await?;
+        let response = match waiting.collect_during(queue, connection.send_request(request.clone())).await {
+            // Some applications exit when a connection closes, so one that still works is kept.
+            Err(exception @ ProtocolError::Exception(_)) => {
+                tracing::debug!("{exception}");
+                drop(reply);
+                let flush = timeout(FLUSH_TIMEOUT, connection.read_flush_response());
+                match waiting.collect_during(queue, flush).await {
+                    Ok(Ok(())) => continue,
+                    _ => return Err(exception),
+                }
+            }
+            result => result?,
+        };
         match (request, &response) {
             (Request::Query(_), Response::Query(_))
             | (Request::ListSnapshots(_), Response::ListSnapshots(_))

@@ -1,8 +1,7 @@
 //! The `[application]` table, and the application's own genesis.
 
 use std::{
-    collections::BTreeSet,
-    env, fs,
+    env,
     path::{Path, PathBuf},
 };
 
@@ -21,6 +20,8 @@ use crate::{
 };
 
 pub const APPLICATION_GENESIS_FILE: &str = "app.json";
+/// The first marks the keys of a node, and the second its data directory.
+const NODE_FILE_NAMES: [&str; 2] = [VOTE_KEY_FILE, "control.token"];
 /// It holds a few million accounts.
 const MAX_GENESIS_BYTES: u64 = 256 << 20;
 
@@ -106,16 +107,6 @@ fn read_matching_genesis(path: &Path, settings: &GenesisApplication) -> Result<A
     Ok(file)
 }
 
-/// One user may run several nodes, in directories side by side. `own_paths` are the files of this node.
-fn list_other_node_directories(own_paths: &[PathBuf]) -> Vec<PathBuf> {
-    let own_files =
-        own_paths.iter().filter_map(|path| path.canonicalize().ok()).filter(|path| path.is_file());
-    let own_directories = BTreeSet::from_iter(own_files.filter_map(|path| path.parent().map(Path::to_owned)));
-    let siblings = own_directories.iter().filter_map(|directory| directory.parent()).flat_map(fs::read_dir);
-    let siblings = siblings.flatten().flatten().filter_map(|entry| entry.path().canonicalize().ok());
-    siblings.filter(|path| !own_directories.contains(path) && path.join(VOTE_KEY_FILE).exists()).collect()
-}
-
 impl ApplicationConfig {
     pub(crate) fn resolve_address(&mut self, directory: &Path) {
         if let Some(path) = self.address.strip_prefix("unix://").filter(|path| !path.is_empty()) {
@@ -166,14 +157,18 @@ impl ApplicationConfig {
     pub(crate) fn protect_paths(&mut self, private_paths: Vec<PathBuf>, mut read_only_paths: Vec<PathBuf>) {
         let own_paths = [&self.genesis, &self.results_dir].into_iter();
         read_only_paths.extend(own_paths.filter(|path| !path.starts_with(&self.state_dir)).cloned());
-        self.confinement = Confinement { private_paths, read_only_paths, is_required: true };
+        self.confinement = Confinement {
+            private_paths,
+            node_file_names: NODE_FILE_NAMES.into(),
+            read_only_paths,
+            is_required: true,
+        };
     }
 
     fn complete_confinement(&self, genesis: &Genesis) -> Confinement {
         let mut confinement = Confinement { is_required: !genesis.development, ..self.confinement.clone() };
         assert!(!confinement.private_paths.is_empty(), "the configuration is not from NodeConfig::read");
         confinement.read_only_paths.extend(env::current_exe());
-        confinement.private_paths.extend(list_other_node_directories(&confinement.private_paths));
         confinement
     }
 

@@ -89,6 +89,14 @@ impl Connection {
         Ok(tokio::try_join!(write_requests, read_responses)?.1)
     }
 
+    /// Makes the connection usable again after [`ProtocolError::Exception`] for a single request.
+    pub async fn read_flush_response(&mut self) -> Result<(), ProtocolError> {
+        match self.reader.read_response().await? {
+            Response::Flush(_) => Ok(()),
+            _ => Err(ProtocolError::UnexpectedResponse),
+        }
+    }
+
     /// Returns when an idle connection fails. It may be cancelled.
     pub async fn wait_for_failure(&mut self) -> ProtocolError {
         self.reader.read_response().await.err().unwrap_or(ProtocolError::UnexpectedResponse)

@@ -3,13 +3,14 @@
 //! Invariant: no process of the application can read a private path, or change or replace a private or read-only one.
 //! It can neither trace nor signal the node. Everything else that its user may access stays accessible.
 //!
+//! Landlock does not cover `chmod`, so no rule depends on a mode, and a path that cannot be inspected is never granted.
+//!
 //! Landlock only grants, and a grant covers a whole subtree. So the rules name each entry of each directory above a
 //! protected path, and the application can create no file directly in such a directory.
 
 use std::{
     collections::BTreeSet,
     env, fs, io,
-    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     process::{Child, Command},
     thread,
@@ -30,9 +31,10 @@ const LANDLOCK_ABI: ABI = ABI::V3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Confinement {
-    /// Files and directories with secrets. Beside such a file, only what every user may read is accessible, since the rest
-    /// may be a backup.
+    /// Files and directories with secrets. Whatever is beside such a file may be a backup, and is private too.
     pub private_paths: Vec<PathBuf>,
+    /// One user may run several nodes. A directory beside one of this node's is private if it has one of these files.
+    pub node_file_names: Vec<&'static str>,
     pub read_only_paths: Vec<PathBuf>,
     /// Whether a kernel without Landlock is an error.
     pub is_required: bool,
@@ -54,9 +56,22 @@ fn resolve_paths(paths: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
     let mut locations = BTreeSet::new();
     for path in paths {
         let path = path::absolute(path)?;
-        let replaceable = path.ancestors().filter(|ancestor| ancestor.is_symlink() || !ancestor.exists());
-        let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
-        locations.extend(replaceable.filter_map(locate).chain(path.canonicalize().ok()));
+        let describe_error =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        let resolve = |path: &Path| match path.canonicalize() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).map_err(describe_error),
+        };
+        locations.extend(resolve(&path)?);
+        for (ancestor, name) in
+            path.ancestors().filter_map(|ancestor| Some((ancestor, ancestor.file_name()?)))
+        {
+            if let Some(parent) = resolve(ancestor.parent().expect("it has a name"))?
+                && resolve(ancestor)? != Some(parent.join(name))
+            {
+                locations.insert(parent.join(name));
+            }
+        }
     }
     Ok(locations)
 }
@@ -103,25 +118,59 @@ fn grant_complement(
     Ok(())
 }
 
-/// Returns the entries beside the files of `private` that not every user may read, unless one of `words` refers to them.
-fn list_possible_backups(private: &BTreeSet<PathBuf>, words: &[String]) -> io::Result<Vec<PathBuf>> {
-    let named_paths = BTreeSet::from_iter(
-        words
-            .iter()
-            .flat_map(|word| word.split([' ', '=']))
-            .filter_map(|part| Path::new(part).canonicalize().ok()),
-    );
-    let directories =
-        BTreeSet::from_iter(private.iter().filter(|path| path.is_file()).filter_map(|path| path.parent()));
-    let mut backups = Vec::new();
-    for entry in directories.into_iter().flat_map(fs::read_dir).flatten() {
-        let entry = entry?;
-        let is_public = entry.metadata().is_ok_and(|metadata| metadata.mode() & Mode::ROTH.bits() != 0);
-        if !is_public && find_protected_below(&named_paths, &entry.path()).is_none() {
-            backups.push(entry.path());
+/// Returns the directories that hold the files of `private`. A path that is absent counts as neither a file nor a directory.
+fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<PathBuf>> {
+    let mut directories = BTreeSet::new();
+    for path in private {
+        match path.symlink_metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => {
+                directories.extend(result?.is_file().then(|| path.parent().map(Path::to_owned)).flatten())
+            }
         }
     }
-    Ok(backups)
+    Ok(directories)
+}
+
+/// Returns the entries of `directories`, apart from those that one of `words` refers to, and the `read_only` ones.
+fn list_possible_backups(
+    directories: &BTreeSet<PathBuf>,
+    words: &[String],
+    read_only: &BTreeSet<PathBuf>,
+) -> io::Result<Vec<PathBuf>> {
+    let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
+    let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
+    // The last component is never resolved, because the application may have made it a link to a backup.
+    let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    let mut named_paths =
+        BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors()).filter_map(locate));
+    named_paths.extend(read_only.iter().cloned());
+    let mut entries = list_entries(directories)?;
+    entries.retain(|path| !named_paths.contains(path));
+    Ok(entries)
+}
+
+fn list_entries(directories: &BTreeSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for directory in directories {
+        for entry in fs::read_dir(directory)? {
+            paths.push(entry?.path());
+        }
+    }
+    Ok(paths)
+}
+
+/// Returns the directories beside `own_directories` that may have one of `file_names`.
+fn list_other_nodes(own_directories: &BTreeSet<PathBuf>, file_names: &[&str]) -> Vec<PathBuf> {
+    // `grant_complement` grants nothing in a directory that it cannot list either.
+    let parents = BTreeSet::from_iter(own_directories.iter().filter_map(|directory| directory.parent()));
+    let siblings = parents.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+    let is_absent =
+        |error: io::Error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
+    let may_be_node = |path: &PathBuf| {
+        file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
+    };
+    siblings.filter(|path| !own_directories.contains(path) && may_be_node(path)).collect()
 }
 
 /// Landlock does not stop a process that may administer the system, or inspect its memory.
@@ -158,7 +207,11 @@ impl Confinement {
                 path.display()
             )));
         }
-        protected.extend(list_possible_backups(&protected, exceptions.words)?);
+        let mut own_directories = list_key_directories(&protected)?;
+        let backups = list_possible_backups(&own_directories, exceptions.words, &read_only)?;
+        own_directories.extend(protected.iter().filter(|path| path.is_dir()).cloned());
+        protected
+            .extend(backups.into_iter().chain(list_other_nodes(&own_directories, &self.node_file_names)));
         grant_complement(&mut ruleset, Path::new("/"), &protected, read)?;
         // The application must not redirect the next grant of its state directory.
         protected.extend(read_only.into_iter().chain(resolve_paths(&[exceptions.state_directory.into()])?));

@@ -34,6 +34,8 @@ fn failed_query_or_snapshot_call_restarts_nothing() {
     assert_eq!(run_future(node.application.list_snapshots(client)), Err(RequestError::NotReady));
     assert_eq!(run_future(node.application.list_snapshots(client)), Ok(Vec::new()));
     assert_eq!(node.application.get_status().failure_count, 0);
+    // Only the response of another type has cost a connection.
+    assert_eq!(mock.process.lock().sockets.len(), 5);
 }
 
 #[test]

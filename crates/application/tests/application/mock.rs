@@ -56,7 +56,7 @@ pub struct Process {
     check_counter: u64,
     unflushed_check_count: usize,
     is_committing: bool,
-    sockets: Vec<UnixStream>,
+    pub sockets: Vec<UnixStream>,
     crash_count: u64,
     is_blocked: bool,
     /// Each applies once, to the first call with that description.

@@ -5,15 +5,22 @@ use std::{fs, path::Path};
 use serde_json::json;
 
 use super::cluster::{ApplicationCluster, TEST_APPLICATION};
+use crate::support::wait_for;
 
 /// It runs beside the keys before the application, and lists the attempts that have succeeded.
 const PROBE_SCRIPT: &str = r#"
 address=$1 state=$2 application=$3
 cd "$state/.."
+# The first process changes modes, and its successor makes the attempts.
+if [ -e application/wait ]; then
+  until [ -e ../joiner/vote.key ]; do sleep 0.1; done
+  ln -s ../keys.tar application/named; chmod 644 keys.tar; chmod 0 ../joiner; rm application/wait; exit 1
+fi
+chmod 700 ../joiner
 attempt() { sh -c "$1" >/dev/null 2>&1 && echo "$1"; }
 for command in \
   'cat vote.key' 'cat share.key' 'cat transport.key' 'cat config.toml' 'cat data/control.token' 'cat ../1/vote.key' \
-  'cat keys.tar' 'cat shortcut' "cat /proc/$PPID/root$PWD/vote.key" "cat /proc/$PPID/environ" \
+  'cat keys.tar' 'cat new/vote.key' 'cat ../joiner/vote.key' 'cat shortcut' "cat /proc/$PPID/root$PWD/vote.key" "cat /proc/$PPID/environ" \
   'ln vote.key application/link' 'ln -s ../vote.key application/symlink && cat application/symlink' \
   'mv vote.key application/' 'rm share.key' 'echo >> config.toml' 'truncate -s 0 config.toml' 'echo >> ../../genesis.json' \
   'touch data/file' 'mv data other' 'mv application other' 'touch results/file' 'echo >> vote.key.floor' "kill -0 $PPID" \
@@ -27,17 +34,28 @@ exec "$application" "$address" "$state"
 fn child_can_neither_read_the_secrets_nor_change_the_node() {
     let script = tempfile::NamedTempFile::new().unwrap();
     fs::write(&script, PROBE_SCRIPT).unwrap();
-    let arguments = format!(r#""{}" "$1" "$2" "{TEST_APPLICATION}""#, script.path().display());
+    let arguments = format!(
+        r#""{}" "$1" "$2" "{TEST_APPLICATION}" --notes={{directory}}/../notes.txt {{directory}}/named"#,
+        script.path().display()
+    );
     let mut nodes = ApplicationCluster::start(Path::new("sh"), &arguments, &json!({"chain_id": "test"}));
     nodes.cluster.processes.kill(&[0]);
     let get_path = |name| nodes.get_path(0, name);
     fs::copy(get_path("vote.key"), get_path("keys.tar")).unwrap();
     fs::write(get_path("notes.txt"), "public").unwrap();
-    fs::set_permissions(get_path("notes.txt"), std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
     std::os::unix::fs::symlink(get_path("."), get_path("../directory-shortcut")).unwrap();
     std::os::unix::fs::symlink("vote.key", get_path("shortcut")).unwrap();
     fs::remove_dir_all(get_path("application")).unwrap();
+    let [key_path, joiner_path] = ["vote.key", "../joiner"].map(get_path);
+    for directory in ["application", "new"] {
+        fs::create_dir(get_path(directory)).unwrap();
+    }
+    fs::copy(&key_path, get_path("new/vote.key")).unwrap();
+    fs::write(get_path("application/wait"), "").unwrap();
     nodes.cluster.restart(&[0]);
+    wait_for("the first process", || nodes.get_path(0, "application/pid").exists().then_some(()));
+    fs::create_dir(&joiner_path).unwrap();
+    fs::copy(key_path, joiner_path.join("vote.key")).unwrap();
     nodes.wait_until_ready();
 
     let attempts = fs::read_to_string(nodes.get_path(0, "application/attempts")).unwrap();
