@@ -43,7 +43,10 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         return print_line("The validator is no longer drained.");
     }
     let timeout = compute_drain_timeout(&config)?;
-    tracing::info!("testing whether the chain does without the validator, which takes at least 20 s");
+    tracing::info!(
+        timeout_s = timeout.as_secs(),
+        "testing whether the chain does without the validator, which takes at least 20 s"
+    );
     let reply = send_request(&config.data_dir, &Request::Drain, timeout)?
         .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
     if matches!(reply, Reply::Follower) {

@@ -55,3 +55,46 @@ pub fn run_and_erase_stack<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| spawn_erasing(scope, &mut run_once).map(join_thread))
         .unwrap_or_else(|_| call_and_erase(run_once))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{fs::File, hint::black_box, os::unix::fs::FileExt};
+
+    use blstrs::{G1Affine, Scalar};
+    use ff::Field;
+    use group::CurveAffine;
+
+    use super::*;
+    use crate::VoteSecret;
+
+    /// Returns the stack of a new thread after `operation`, which runs below the frames that the read overwrites.
+    fn capture_stack(operation: impl FnOnce() + Send) -> Vec<u8> {
+        let (memory, mut stack) = (File::open("/proc/self/mem").unwrap(), vec![0; 2 * MULTIPLICATION_BYTES]);
+        let run_and_read = || {
+            let end_address = call_in_new_frame(|| {
+                let padding = [0_u8; 4096];
+                let address = black_box(&padding).as_ptr().addr();
+                call_in_new_frame(operation);
+                black_box(&padding);
+                address
+            });
+            let start_address = end_address - stack.len();
+            memory.read_exact_at(&mut stack, start_address as u64).unwrap();
+        };
+        thread::scope(|scope| scope.spawn(run_and_read).join().unwrap());
+        stack
+    }
+
+    #[test]
+    fn multiplication_by_a_secret_leaves_no_limb_on_the_stack() {
+        let secret = VoteSecret::generate();
+        let scalar = Scalar::from_bytes_be(secret.as_bytes()).unwrap();
+        let montgomery_form = scalar * Scalar::from(2).pow_vartime([256]);
+        let bytes = [scalar.to_bytes_le(), montgomery_form.to_bytes_le()].concat();
+        let has_limb =
+            |stack: Vec<u8>| stack.array_windows::<8>().any(|window| bytes.as_chunks().0.contains(window));
+        assert!(!has_limb(capture_stack(|| _ = black_box(secret.0.sign_point(&G1Affine::generator())))));
+        assert!(!has_limb(capture_stack(|| _ = black_box(secret.get_public_key()))));
+        assert!(has_limb(capture_stack(|| _ = black_box(G1Affine::generator() * black_box(scalar)))));
+    }
+}

@@ -3,6 +3,7 @@
 use tiercert_types::{Role, ValidatorIndex};
 
 use super::chain::Chain;
+use crate::support::wait_for;
 
 #[test]
 fn replacing_approval_succeeds_only_once_it_is_final() {
@@ -64,4 +65,22 @@ fn validator_with_an_empty_disk_attests_for_its_new_transport_key() {
     chain.members.pop();
     chain.change_members(&[0, 1, 2, 3], "");
     chain.assert_share_is_used(3);
+}
+
+#[test]
+fn timeout_of_drain_follows_the_delay_of_the_present_epoch() {
+    let mut chain = Chain::start();
+    let read_timeout_s = |chain: &Chain| {
+        let command = chain.workspace.spawn("drain --config node-0/config.toml");
+        let timeout_s = wait_for("the timeout", || {
+            command.read_stderr().split_once("timeout_s=")?.1.split_once('\n')?.0.parse::<u64>().ok()
+        });
+        drop(command);
+        chain.workspace.run("drain --config node-0/config.toml --undo");
+        timeout_s
+    };
+    let first_timeout_s = read_timeout_s(&chain);
+    chain.change_members(&[0, 1, 2, 3], "--set max_delay_ms=250");
+    // 32 views of 5 delays.
+    assert_eq!(read_timeout_s(&chain), first_timeout_s + 16);
 }
