@@ -94,6 +94,8 @@ impl ApplicationProcess {
         lock_path: &Path,
     ) -> Result<Self, ProcessError> {
         let ApplicationCommand { words, state_directory, confinement } = command;
+        let lock_directory = lock_path.parent().expect("the lock is in the results directory");
+        fs::create_dir_all(lock_directory).map_err(describe_io("create", lock_directory.display()))?;
         let lock_file = File::options().read(true).append(true).create(true).open(lock_path);
         let lock_file = lock_file.map_err(describe_io("open", lock_path.display()))?;
         lock_file.try_lock().map_err(|error| match error {

@@ -8,7 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, BufWriter, ErrorKind, Write},
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -70,8 +70,7 @@ pub struct ResultsLog {
 
 impl ResultsLog {
     pub fn open(directory: PathBuf, chain_id: Hash) -> io::Result<Self> {
-        fs::create_dir_all(&directory)?;
-        File::open(directory.join(".."))?.sync_all()?;
+        create_directory(&directory)?;
         Ok(Self { directory, chain_id, synced_path: Mutex::default() })
     }
 
@@ -79,6 +78,11 @@ impl ResultsLog {
     pub fn write_record(&self, record: &Record) -> io::Result<()> {
         let app_height = record.vote.execution.app_height;
         let (path, mut synced_path) = (self.get_segment_path(app_height), self.synced_path.lock());
+        // An operator may delete the results while the node runs.
+        if !path.try_exists()? {
+            create_directory(&self.directory)?;
+            synced_path.clear();
+        }
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         // An application without durable state replays the chain at every start, which must not grow the log.
         if !matches!(self.read_record(app_height), Ok(Some(stored)) if stored.vote == record.vote) {
@@ -161,6 +165,11 @@ impl ResultsLog {
         hasher.update(&app_height.to_le_bytes());
         hasher
     }
+}
+
+fn create_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    File::open(directory.join(".."))?.sync_all()
 }
 
 fn get_entry_offset(app_height: u64) -> u64 {

@@ -94,3 +94,14 @@ fn application_that_does_not_finish_a_block_is_not_ready() {
     mock.resume();
     assert_eq!(node.wait_until_executed().problem, None);
 }
+
+#[test]
+fn execution_continues_after_the_results_directory_is_deleted() {
+    let (node, _mock) = start_node();
+    store_block(&node, &["0"]);
+    node.wait_until_executed();
+    std::fs::remove_dir_all(&node.options.results_directory).unwrap();
+    store_block(&node, &["1"]);
+    assert_eq!(node.wait_until_executed().failure_count, 0);
+    assert_eq!([1, 2].map(|app_height| node.application.has_results(app_height).unwrap()), [false, true]);
+}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tiercert_application::{
-    ApplicationCommand, CommandError, Options,
+    ApplicationCommand, CommandError, Confinement, Options,
     abci::Address,
     testing::{TestNode, create_options},
 };
@@ -75,6 +75,16 @@ fn address_of_another_process_or_file_is_left_alone() {
     }
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err() && file_path.exists());
+}
+
+#[test]
+fn state_directory_that_holds_a_private_path_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = create_command_options(directory.path(), "sleep 100");
+    let confinement =
+        Confinement { private_paths: vec![directory.path().join("the state")], ..Default::default() };
+    options.command = options.command.map(|command| command.with_confinement(Some(confinement)));
+    wait_for_problem(&TestNode::start(options, Default::default()), "state_dir must not contain");
 }
 
 #[test]

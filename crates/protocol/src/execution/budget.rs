@@ -93,6 +93,23 @@ impl Throughput {
 mod tests {
     use super::*;
 
+    /// A known issue: only blocks of at most one transaction measure the fixed cost.
+    #[test]
+    #[should_panic(expected = "the limit is below the load")]
+    fn fixed_cost_of_blocks_with_transactions_keeps_the_limit_above_the_load() {
+        let mut throughput = Throughput::default();
+        throughput
+            .record_cost(ExecutionCost { app_height: 1, transaction_count: 0, duration_us: 1000 }, 500_000);
+        for _ in 0..40 {
+            let transaction_count = throughput.get_max_transaction_count().min(50) as u32;
+            throughput.record_cost(
+                ExecutionCost { app_height: 1, transaction_count, duration_us: 420_000 },
+                500_000,
+            );
+        }
+        assert!(throughput.get_max_transaction_count() >= 25, "the limit is below the load");
+    }
+
     #[test]
     fn only_constantly_slow_empty_blocks_raise_the_limit() {
         let mut throughput = Throughput::default();
