@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Height, Statement, Transaction, ValidatorIndex, development::CombineMode};
 
-use crate::message::{LaneMessage, Message};
+use crate::message::{LaneMessage, Message, Segment};
 
 /// Each account has this percentage of one core.
 const CPU_PERCENTAGE: u64 = 10;
@@ -51,6 +51,8 @@ pub enum Account {
     InvalidShares,
     /// Transactions that a source or a proposer has dropped. A refused peer's are dropped unread.
     Transactions,
+    /// Likewise for the offers that a source passes on, so that their origin cannot get its own ones refused.
+    RelayedOffers,
     /// Relaying, signing and verifying a witness's evidence for a starter that does not reach it.
     Evidence,
     /// Verifying routed messages, and passing them on.
@@ -58,6 +60,14 @@ pub enum Account {
 }
 
 impl Account {
+    /// That of the transactions of `sender`, which come in an offer if they have an `offer_stream_id`.
+    pub fn for_transactions(sender: ValidatorIndex, offer_stream_id: Option<u64>) -> Self {
+        match offer_stream_id {
+            Some(stream_id) if !Segment::is_origin(stream_id, sender) => Self::RelayedOffers,
+            _ => Self::Transactions,
+        }
+    }
+
     /// One peer gets at most one of this many shares.
     fn get_min_share_count(self) -> u64 {
         match self {
@@ -65,7 +75,7 @@ impl Account {
             Self::Requests => 16,
             Self::Evidence => 4,
             Self::Surveys | Self::PeriodicSurveys | Self::InvalidShares => 2,
-            Self::Transfers | Self::Unneeded | Self::Transactions | Self::Routing => 1,
+            Self::Transfers | Self::Unneeded | Self::Transactions | Self::RelayedOffers | Self::Routing => 1,
         }
     }
 }
@@ -83,7 +93,12 @@ pub fn get_share_cost_us(share_width: usize, mode: CombineMode) -> u64 {
 
 /// The price of taking `transaction` from a peer.
 pub fn get_transaction_cost_us(transaction: &Transaction) -> u64 {
-    TRANSACTION_US + transaction.payload.len() as u64 / BYTES_PER_US
+    compute_transactions_cost_us(transaction.payload.len(), 1)
+}
+
+/// Likewise for `count` transactions with `byte_count` bytes in all.
+pub fn compute_transactions_cost_us(byte_count: usize, count: usize) -> u64 {
+    TRANSACTION_US * count as u64 + byte_count as u64 / BYTES_PER_US
 }
 
 #[derive(Default)]
@@ -108,7 +123,7 @@ impl Ledger {
 #[derive(Default)]
 pub struct Budget {
     /// By account.
-    ledgers: [Ledger; 10],
+    ledgers: [Ledger; 11],
     /// The highest heights of each peer's shares and of its merge requests.
     highest_heights: BTreeMap<ValidatorIndex, [Height; 2]>,
 }

@@ -588,8 +588,9 @@ impl Message {
         bytes.first() == Some(&Self::FINAL_TAG)
     }
 
-    /// Likewise for [`LaneMessage::Transactions`] and [`LaneMessage::Offer`].
-    pub fn has_transactions_tag(bytes: &[u8]) -> bool {
+    /// Returns `None` unless `bytes` start like a [`LaneMessage::Transactions`] or a [`LaneMessage::Offer`], and for the
+    /// latter the id of its stream.
+    pub fn peek_transactions(bytes: &[u8]) -> Option<Option<u64>> {
         static TAGS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
             let segment = Segment { stream_id: 0, offset: 0, entries: Vec::new() };
             let offer = LaneMessage::Offer {
@@ -601,7 +602,10 @@ impl Message {
             [offer, LaneMessage::Transactions { segment, needs_receipt: false }]
                 .map(|message| encode(&<Message>::Lane(message))[..2].to_vec())
         });
-        TAGS.iter().any(|tags| bytes.starts_with(tags))
+        match bytes.strip_prefix(&TAGS[0][..]) {
+            Some(mut segment) => Some(u64::deserialize(&mut segment).ok()),
+            None => bytes.starts_with(&TAGS[1]).then_some(None),
+        }
     }
 
     /// Takes time linear in the length of `bytes`, which is limited for each kind, and hashes nothing.

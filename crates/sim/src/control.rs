@@ -380,7 +380,7 @@ impl Simulation {
         });
         if result == Some(Ok(Admission::Deferred)) {
             self.deferred_ids.push(id);
-            self.late_refusals.insert((process, id), Refusal::Syncing);
+            self.late_refusals.insert((process, id), None);
         }
         self.schedule_wake(self.now_us, process);
         result.map(|result| result.map(drop))
@@ -388,7 +388,12 @@ impl Simulation {
 
     /// The refusal of a submission that `process` had deferred. One without a result so far has [`Refusal::Syncing`].
     pub fn find_late_refusal(&self, process: ProcessId, id: Hash) -> Option<Refusal> {
-        self.late_refusals.get(&(process, id)).copied()
+        self.late_refusals.get(&(process, id)).map(|refusal| refusal.unwrap_or(Refusal::Syncing))
+    }
+
+    /// Whether `process` has decided to refuse a submission that it had deferred.
+    pub fn is_refused_late(&self, process: ProcessId, id: Hash) -> bool {
+        self.late_refusals.get(&(process, id)).is_some_and(Option::is_some)
     }
 
     pub(crate) fn record_decisions(&mut self, process: ProcessId) {
@@ -397,7 +402,7 @@ impl Simulation {
             let key = (process, self.deferred_ids[ticket.index]);
             match result {
                 Ok(()) => self.late_refusals.remove(&key),
-                Err(refusal) => self.late_refusals.insert(key, refusal),
+                Err(refusal) => self.late_refusals.insert(key, Some(refusal)),
             };
         }
     }

@@ -72,6 +72,10 @@ impl Pool {
         self.entry_ids.contains_key(id)
     }
 
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.total_bytes
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.total_bytes + ENTRY_OVERHEAD_BYTES * self.entry_ids.len()
     }

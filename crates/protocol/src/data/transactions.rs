@@ -74,6 +74,18 @@ impl Transactions {
         if is_sufficient { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
+    /// Fails if the backlog of the lanes fills all blocks until the expiry of `entry`. Unlike the latest time to finality, that
+    /// shows an overload at its start.
+    fn check_expiry(&self, entry: &Entry, context: &Context) -> Result<(), Refusal> {
+        let slot_time_ms = self.lanes.backlog.predict_slot_time_ms(
+            &self.pool,
+            self.lanes.intake.count_untaken(),
+            self.max_work,
+            context,
+        );
+        if slot_time_ms > Some(entry.transaction.expires_at_ms) { Err(Refusal::Overloaded) } else { Ok(()) }
+    }
+
     fn has_credit(&mut self, context: &Context) -> bool {
         self.pool.get_memory_bytes() < POOL_BLOCK_COUNT * context.config.parameters.max_block_bytes
             && self.lanes.intake.has_credit(context)
@@ -104,6 +116,7 @@ impl Transactions {
             self.check_lifetime(&entry, context)?;
         }
         if self.queue.is_empty() && self.has_credit(context) {
+            self.check_expiry(&entry, context)?;
             self.accept_entry(entry, context);
             return Ok(Admission::Accepted);
         }
@@ -122,10 +135,17 @@ impl Transactions {
     /// Removes the transactions of the final `block`, and the expired ones.
     pub fn remove_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
         self.lanes.record_final(block, chain, context);
-        if self.pool.get_length() > 0 {
+        let previous_count = self.pool.get_length();
+        if previous_count > 0 {
             block.transaction_ids.iter().for_each(|id| self.pool.remove(id));
-            self.pool.remove_expired(context.config.slots.get_time_ms(block.header.slot));
         }
+        self.lanes.backlog.record_final(
+            block,
+            previous_count - self.pool.get_length(),
+            self.max_work,
+            context,
+        );
+        self.pool.remove_expired(context.config.slots.get_time_ms(block.header.slot));
     }
 
     /// The waiting submissions get the refusal in `readiness`, if it has one.
@@ -136,7 +156,7 @@ impl Transactions {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        self.lanes.update_source(&self.pool, context, outbox);
+        self.lanes.update_source(&self.pool, self.max_work, context, outbox);
         if let Err(refusal) = readiness {
             self.queue.refuse_all(refusal, context);
         }
@@ -145,7 +165,9 @@ impl Transactions {
         {
             let (client, is_new) = (entry.client, !self.is_accepted(&entry, chain));
             let result = if is_new {
-                self.check_lifetime(&entry, context).and(self.check_backlogs(client, chain))
+                self.check_lifetime(&entry, context)
+                    .and(self.check_expiry(&entry, context))
+                    .and(self.check_backlogs(client, chain))
             } else {
                 Ok(())
             };

@@ -89,6 +89,18 @@ pub struct Segment {
     pub entries: Vec<LaneEntry>,
 }
 
+impl Segment {
+    /// The id of an offer's stream: the low 48 bits of `secret`, and then the index of its `origin`.
+    pub fn build_stream_id(secret: u64, origin: ValidatorIndex) -> u64 {
+        secret << u16::BITS | u64::from(origin.0 as u16)
+    }
+
+    /// Whether the offer with `stream_id` is that of `validator` itself. The ids of version 0.5.0 name no origin.
+    pub fn is_origin(stream_id: u64, validator: ValidatorIndex) -> bool {
+        stream_id as u16 == validator.0 as u16
+    }
+}
+
 /// The payloads of a segment share allocations of up to this size, which is also the most that a small one retains.
 const SHARED_BUFFER_BYTES: usize = 4096;
 
@@ -167,6 +179,15 @@ pub enum LaneMessage {
     },
     /// Two batches with one id.
     Equivocation([Arc<SignedBatchHeader>; 2]),
+}
+
+impl LaneMessage {
+    pub fn get_offer_stream_id(&self) -> Option<u64> {
+        match self {
+            Self::Offer { segment, .. } => Some(segment.stream_id),
+            _ => None,
+        }
+    }
 }
 
 /// The transactions that a block takes from one batch.

@@ -27,8 +27,12 @@ impl Validator {
             (context.failures.is_down(sender), chain.get_revision(), &mut self.overlay.results);
         context.observe_message(sender);
         self.overlay.links.record_message(sender, context);
-        if Message::has_transactions_tag(bytes)
-            && budget.is_refused(Account::Transactions, sender, context.now.monotonic_us)
+        if let Some(offer_stream_id) = Message::peek_transactions(bytes)
+            && budget.is_refused(
+                Account::for_transactions(sender, offer_stream_id),
+                sender,
+                context.now.monotonic_us,
+            )
         {
             return was_down;
         }
@@ -226,9 +230,10 @@ impl Validator {
             }
             Message::Full(proof) => self.accept_full(proof, sender),
             Message::Lane(message) => {
+                let account = Account::for_transactions(sender, message.get_offer_stream_id());
                 let cost_us = self.transactions.lanes.handle_message(sender, message, chain, context, outbox);
                 if cost_us > 0 && sender != self.config.index {
-                    self.budget.charge_work(Account::Transactions, sender, cost_us, context.now.monotonic_us);
+                    self.budget.charge_work(account, sender, cost_us, context.now.monotonic_us);
                 }
             }
             Message::Chunks { batch, hop } => self.system_data.handle_peer_batch(sender, batch, hop),

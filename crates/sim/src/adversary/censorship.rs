@@ -34,7 +34,7 @@ impl Adversary {
         let transactions = (0..transaction_count).map(build_transaction).collect();
         let (sender, hop) =
             (self.draw_sender(), [Hop::Direct, Hop::Shard, Hop::Region][self.rng.random_range(0..3)]);
-        let message = self.build_transaction_message(transactions, hop);
+        let message = self.build_transaction_message(sender, transactions, hop);
         self.broadcast(sender, message);
     }
 

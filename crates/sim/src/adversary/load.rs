@@ -63,7 +63,7 @@ impl Adversary {
         for sender in self.byzantine.repeat(2) {
             let transactions =
                 (0..count).map(|_| self.draw_transaction(FLOOD_PAYLOAD_BYTES, expires_at_ms)).collect();
-            let message = self.build_transaction_message(transactions, Hop::Direct);
+            let message = self.build_transaction_message(sender, transactions, Hop::Direct);
             self.injections.push(Injection { sender, recipients: recipients.clone(), delay_us: 0, message });
         }
     }

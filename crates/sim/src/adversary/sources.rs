@@ -41,12 +41,20 @@ impl SourceTactic {
 }
 
 impl Adversary {
-    /// Returns the message that carries `transactions` to `hop`.
-    pub(super) fn build_transaction_message(&mut self, transactions: Vec<Transaction>, hop: Hop) -> Message {
+    /// Returns the message that carries `transactions` from `sender` to `hop`.
+    pub(super) fn build_transaction_message(
+        &mut self,
+        sender: ValidatorIndex,
+        transactions: Vec<Transaction>,
+        hop: Hop,
+    ) -> Message {
         let entries = transactions.into_iter().map(|transaction| LaneEntry { transaction, gas: 0 });
         self.stream_count += 1;
-        let segment =
-            Segment { stream_id: FIRST_SEQUENCE + self.stream_count, offset: 0, entries: entries.collect() };
+        let segment = Segment {
+            stream_id: FIRST_SEQUENCE + Segment::build_stream_id(self.stream_count, sender),
+            offset: 0,
+            entries: entries.collect(),
+        };
         Message::Lane(match hop {
             Hop::Direct => {
                 LaneMessage::Offer { segment, view: self.latest.0 + 2, base: None, destination: None }

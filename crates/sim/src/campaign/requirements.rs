@@ -115,8 +115,9 @@ impl Campaign {
             && simulation.submit(entry, &transaction) == Some(Ok(()))
         {
             let id = transaction.compute_id();
+            // A deferred submission may still be refused.
             simulation.wait_until("an accepted transaction is final", timeout_us, |simulation| {
-                simulation.is_included(&id)
+                simulation.is_included(&id) || simulation.is_refused_late(entry, id)
             })?;
         }
         Ok(())

@@ -177,7 +177,8 @@ pub struct Simulation {
     stored_blocks: Vec<FinalBlock>,
     /// By the index of the ticket.
     pub(crate) deferred_ids: Vec<Hash>,
-    pub(crate) late_refusals: HashMap<(ProcessId, Hash), Refusal>,
+    /// `None` while the submission waits.
+    pub(crate) late_refusals: HashMap<(ProcessId, Hash), Option<Refusal>>,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) now_us: u64,
     pub(crate) sequence_number: u64,

@@ -47,6 +47,7 @@ mod roles;
 mod round_interference;
 mod routing;
 mod seeds;
+mod selection;
 mod shared_links;
 mod signed_input;
 mod similar_regions;

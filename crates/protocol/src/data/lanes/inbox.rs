@@ -17,16 +17,23 @@ use crate::{
     overlay::context::Context,
 };
 
-/// For its own stream and those that it passes on. Any other validator has one.
+/// For its own streams, and again for those that it passes on. Any other validator has one.
 const MAX_SOURCE_STREAM_COUNT: usize = 4;
 /// The memory for each stream of a source, and again for those of all other validators, in multiples of `max_block_bytes`.
 const BLOCK_COUNT: usize = 2;
 /// A correct source offers less.
 const MAX_STREAM_BYTES: usize = 2 << 20;
 
+/// The origin of a stream once that has sent a segment, and until then the source that has passed on the first one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Owner {
+    validator: ValidatorIndex,
+    /// Any source may have chosen what a relay sends. So such streams displace none of its own, and lack its weight.
+    is_relay: bool,
+}
+
 pub struct Stream {
-    /// The sender of the first segment that arrived.
-    owner: ValidatorIndex,
+    owner: Owner,
     view: View,
     base: Option<BlockId>,
     /// A source has that of a region.
@@ -54,9 +61,12 @@ impl Inbox {
         if view < chain.get_view().saturating_sub(1) || view > chain.get_view() + 2 * MAX_LOOKAHEAD_VIEWS {
             return sum_cost_us(&segment.entries);
         }
-        let mut waste_us = 0;
-        if !self.streams.contains_key(&segment.stream_id) {
-            let replaced = self.open_stream(sender, segment.stream_id, (view, base), context);
+        let is_source = is_source(sender, &context.get_current_roles(), &context.config.topology);
+        let (stream_id, mut waste_us) = (segment.stream_id, 0);
+        let is_origin = Segment::is_origin(stream_id, sender);
+        if self.streams.get(&stream_id).is_none_or(|stream| stream.owner.is_relay && is_origin) {
+            let owner = Owner { validator: sender, is_relay: is_source && !is_origin };
+            let replaced = self.open_stream((owner, is_source), stream_id, (view, base), context);
             waste_us = replaced
                 .filter(|old| old.view >= chain.get_view())
                 .map_or(0, |old| sum_cost_us(&old.entries));
@@ -68,18 +78,22 @@ impl Inbox {
         waste_us
     }
 
-    /// Replaces and returns the oldest stream of an `owner` that has too many.
+    /// Gives `owner` a new or relayed stream. Replaces and returns its oldest one if it has too many.
     fn open_stream(
         &mut self,
-        owner: ValidatorIndex,
+        (owner, is_source): (Owner, bool),
         stream_id: u64,
         (view, base): (View, Option<BlockId>),
         context: &Context,
     ) -> Option<Stream> {
         let (config, topology) = (&context.config, &context.config.topology);
         let max_bytes = BLOCK_COUNT * config.parameters.max_block_bytes;
-        let (max_count, weight, room_bytes) = if is_source(owner, &context.get_current_roles(), topology) {
-            (MAX_SOURCE_STREAM_COUNT, topology.get_mean_region_size(), max_bytes)
+        let (max_count, weight, room_bytes) = if is_source {
+            (
+                MAX_SOURCE_STREAM_COUNT,
+                if owner.is_relay { 1 } else { topology.get_mean_region_size() },
+                max_bytes,
+            )
         } else {
             (1, 1, max_bytes / config.validator_count)
         };
@@ -89,7 +103,16 @@ impl Inbox {
         let replaced = oldest_id.filter(|_| is_full).and_then(|id| self.streams.remove(&id));
         let (receiver, entries, room_bytes) =
             (StreamReceiver::default(), Vec::new(), room_bytes.min(MAX_STREAM_BYTES));
-        self.streams.insert(stream_id, Stream { owner, view, base, weight, receiver, room_bytes, entries });
+        let stream = self.streams.entry(stream_id).or_insert(Stream {
+            owner,
+            view,
+            base,
+            weight,
+            receiver,
+            room_bytes,
+            entries,
+        });
+        (stream.owner, stream.weight) = (owner, weight);
         replaced
     }
 
@@ -98,12 +121,13 @@ impl Inbox {
     }
 
     /// Iterates over the weight and the entries of each stream that a child of `parent` may take. The streams of one owner
-    /// divide its weight.
+    /// divide its weight. They are in the order of their owners, which no sender chooses.
     pub fn iter_streams(&self, parent: &Block, chain: &Chain) -> impl Iterator<Item = (usize, &[LaneEntry])> {
         // ORDER: the branch of the base has what the stream omits.
         let is_usable = |stream: &&Stream| stream.base.is_none_or(|base| extends_base(parent, base, chain));
-        let (streams, mut stream_counts) =
+        let (mut streams, mut stream_counts) =
             (Vec::from_iter(self.streams.values().filter(is_usable)), BTreeMap::<_, usize>::new());
+        streams.sort_by_key(|stream| stream.owner);
         streams.iter().for_each(|stream| *stream_counts.entry(stream.owner).or_default() += 1);
         streams
             .into_iter()

@@ -8,7 +8,7 @@ use super::{Lanes, acknowledger::is_candidate, publisher::get_max_batch_bytes, s
 use crate::{
     chain::{Chain, VIEW_WINDOW},
     data::sources::is_source,
-    message::{Acknowledgement, BatchHeader, BatchStripes, LaneMessage, Message, SignedBatchHeader},
+    message::{Acknowledgement, BatchHeader, BatchStripes, LaneMessage, Message, Segment, SignedBatchHeader},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -65,7 +65,10 @@ impl Lanes {
                 return self.inbox.insert_offer(sender, segment, (view, base), chain, context);
             }
             LaneMessage::Offer { segment, view, base, destination: Some(destination) } => {
-                if destination.as_usize() < config.validator_count
+                // The proposer would take it for this validator's own stream.
+                let is_forged = Segment::is_origin(segment.stream_id, config.index) && sender != config.index;
+                if !is_forged
+                    && destination.as_usize() < config.validator_count
                     && is_source(sender, &context.get_current_roles(), &config.topology)
                 {
                     outbox.send(

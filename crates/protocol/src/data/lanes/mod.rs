@@ -17,6 +17,7 @@
 //! with `ORDER:` mark the lines that keep this rule.
 
 mod acknowledger;
+mod backlog;
 mod bases;
 mod closing;
 mod cuts;
@@ -44,6 +45,7 @@ use tiercert_types::{Block, Transaction, ValidatorIndex, View};
 pub use self::selection::Selection;
 use self::{
     acknowledger::{Acknowledger, list_combiners, uses_combiners},
+    backlog::Backlog,
     cuts::Cuts,
     inbox::Inbox,
     intake::Intake,
@@ -79,6 +81,7 @@ const SYSTEM_SPREAD_US: u64 = 100_000;
 
 pub struct Lanes {
     pub intake: Intake,
+    pub backlog: Backlog,
     /// Whether a message since the last pass needs another.
     pub needs_pass: bool,
     pub sync_rate: SyncRate,
@@ -110,6 +113,7 @@ impl Lanes {
             acknowledger: Acknowledger::default(),
             inbox: Inbox::default(),
             cuts: Cuts::default(),
+            backlog: Backlog::default(),
             prompt_body_bytes: INITIAL_INLINE_BYTES,
             polled_view: View::ZERO,
             verifier,
@@ -179,7 +183,7 @@ impl Lanes {
         self.store.settle_batches(block, chain, context);
         self.intake.record_final(block, &self.store, context);
         self.source.record_final(
-            block.body.len() - block.get_system_data().len(),
+            (block.body.len() - block.get_system_data().len(), block.transaction_ids.len()),
             context.config.slots.get_time_ms(block.header.slot),
             chain,
             context,
@@ -234,6 +238,7 @@ impl Lanes {
             (self.get_max_inline_bytes(context), limit_work(max_work, context));
         select_transactions(
             feeds,
+            parent.header.get_height() + 1,
             BlockLimits { max_bytes, max_inline_bytes, max_work },
             &self.store,
             context,
@@ -253,9 +258,10 @@ impl Lanes {
         }
     }
 
-    /// Chooses the source for the transactions of `pool`.
-    pub fn update_source(&mut self, pool: &Pool, context: &Context, outbox: &mut Outbox) {
+    /// Chooses the source for the transactions of `pool`, and measures the backlog before them.
+    pub fn update_source(&mut self, pool: &Pool, max_work: Work, context: &Context, outbox: &mut Outbox) {
         self.intake.update_source(pool, (&self.store, &self.cuts), context, outbox);
+        self.backlog.measure_lanes(&self.store, self.intake.get_source(), max_work, context);
     }
 
     /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     chain::Chain,
     data::sources::{is_source, iter_sources},
-    message::{LaneEntry, LaneMessage, Message},
+    message::{LaneEntry, LaneMessage, Message, Segment},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -93,6 +93,7 @@ impl Offers {
         parent: Option<&Block>,
         entries: impl Iterator<Item = (u64, LaneEntry)>,
         chain: &Chain,
+        context: &Context,
     ) {
         let omitted = parent.and_then(|parent| {
             let pending_ids = PendingIds::new(chain, parent.hash);
@@ -103,7 +104,7 @@ impl Offers {
         });
         let (next_number, base) = omitted.map_or((0, None), |(number, base)| (number, Some(base)));
         let first_base = self.streams.get(&key).map_or(base, |replaced| replaced.first_base);
-        let sender = StreamSender::new(self.rng.random());
+        let sender = StreamSender::new(Segment::build_stream_id(self.rng.random(), context.config.index));
         self.streams.insert(key, OfferedStream { sender, next_number, sent_bytes: 0, base, first_base });
     }
 
@@ -134,7 +135,7 @@ impl Offers {
                     .is_none_or(|bases| bases.poll_start(view, chain, context, &mut outbox.timers)),
             };
             if needs_start {
-                self.start_stream((view, proposer), parent, iter_from(0), chain);
+                self.start_stream((view, proposer), parent, iter_from(0), chain, context);
             }
             let Some(stream) = self.streams.get_mut(&(view, proposer)) else { continue };
             if stream.sent_bytes >= max_bytes

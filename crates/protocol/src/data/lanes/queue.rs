@@ -7,13 +7,15 @@ use tiercert_types::ValidatorIndex;
 use super::stream::{StreamReceiver, get_memory_bytes, sum_cost_us};
 use crate::{
     budget::get_transaction_cost_us,
-    data::fair_queue::FairQueue,
+    data::{fair_queue::FairQueue, recent_bytes::RecentBytes},
     message::{LaneEntry, LaneMessage, Message, Segment},
     overlay::{context::Context, outbox::Outbox},
 };
 
 /// The memory for waiting transactions, in multiples of `max_block_bytes`.
 const BLOCK_COUNT: usize = 8;
+/// The duplicates of a sender are compared with the new transactions of this many slots.
+const DUPLICATE_SLOT_COUNT: u64 = 8;
 
 #[derive(Default)]
 struct Stream {
@@ -33,6 +35,9 @@ pub struct Queue {
     due_receipts: BTreeSet<ValidatorIndex>,
     /// By sender, the price of its entries that were dropped since its last segment.
     waste_us: BTreeMap<ValidatorIndex, u64>,
+    /// The price of the recent transactions that were new to this lane or became final, and by sender that of its free duplicates.
+    new_cost_us: RecentBytes,
+    duplicate_costs_us: BTreeMap<ValidatorIndex, RecentBytes>,
     /// The monotonic time of the latest message.
     pub received_at_us: u64,
 }
@@ -99,6 +104,25 @@ impl Queue {
 
     pub fn record_dropped(&mut self, sender: ValidatorIndex, entry: &LaneEntry) {
         *self.waste_us.entry(sender).or_default() += get_transaction_cost_us(&entry.transaction);
+    }
+
+    pub fn record_new(&mut self, cost_us: u64, context: &Context) {
+        self.new_cost_us.add_bytes(
+            cost_us as usize,
+            DUPLICATE_SLOT_COUNT * context.timeouts.block_interval_us,
+            context,
+        );
+    }
+
+    /// Clients may submit each transaction to every validator. So `sender` pays only for duplicates beyond one copy of each.
+    pub fn record_duplicate(&mut self, sender: ValidatorIndex, entry: &LaneEntry, context: &Context) {
+        let free_cost_us = self.duplicate_costs_us.entry(sender).or_default();
+        if free_cost_us.sum_bytes(context) < self.new_cost_us.sum_bytes(context) {
+            let horizon_us = DUPLICATE_SLOT_COUNT * context.timeouts.block_interval_us;
+            free_cost_us.add_bytes(get_transaction_cost_us(&entry.transaction) as usize, horizon_us, context);
+        } else {
+            self.record_dropped(sender, entry);
+        }
     }
 
     /// Drops the waiting entries of `sender`, and the rest of its stream.

@@ -1,7 +1,8 @@
 //! Chooses the transactions of this validator's block from the lanes and the offers.
 //!
 //! Each contributes a prefix of what no block holds, which keeps the order of each client. If not all fit, they get
-//! equal parts of the block, but an entry validator's own offer has the weight of one validator.
+//! equal parts of the block, but an entry validator's own offer has the weight of one validator. They also take turns to
+//! go first, so that a transaction which exceeds its feed's part gets a block, and no feed gets that more often than its due.
 
 use std::{
     cell::OnceCell,
@@ -9,7 +10,7 @@ use std::{
     collections::{BinaryHeap, HashSet},
 };
 
-use tiercert_types::{EntryRun, Hash, IdHasher, Transaction};
+use tiercert_types::{EntryRun, Hash, Height, IdHasher, Transaction};
 
 use super::store::{Batch, Store, get_max_cut_cost};
 use crate::{
@@ -21,6 +22,8 @@ use crate::{
 
 /// Each limit of a block has this many units.
 const UNIT_COUNT: u128 = 1 << 40;
+/// 2^64 over the golden ratio. Its multiples visit each part of a circle at nearly even intervals.
+const TURN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The transactions of a block and of its ancestors that are not final. They are collected on first use.
 pub struct PendingIds<'a> {
@@ -112,16 +115,22 @@ struct Usage {
 }
 
 impl Usage {
-    /// Returns `None` if `candidate` does not fit.
-    fn add_candidate(self, candidate: &Candidate, limits: BlockLimits) -> Option<Self> {
-        let (size, is_inline) = (candidate.encoded_size, matches!(candidate.origin, Origin::Offer(_)));
+    fn add_unchecked(self, candidate: &Candidate, limits: BlockLimits) -> Self {
+        let inline_bytes =
+            if matches!(candidate.origin, Origin::Offer(_)) { candidate.encoded_size } else { 0 };
         // Validators may differ in their limits.
         let gas = candidate.gas.min(limits.max_work.gas);
-        let sum = Self {
-            total_bytes: self.total_bytes + size,
-            inline_bytes: self.inline_bytes + if is_inline { size } else { 0 },
+        Self {
+            total_bytes: self.total_bytes + candidate.encoded_size,
+            inline_bytes: self.inline_bytes + inline_bytes,
             work: self.work + Work { transaction_count: 1, gas },
-        };
+        }
+    }
+
+    /// Returns `None` if `candidate` does not fit.
+    fn add_candidate(self, candidate: &Candidate, limits: BlockLimits) -> Option<Self> {
+        let (sum, is_inline) =
+            (self.add_unchecked(candidate, limits), matches!(candidate.origin, Origin::Offer(_)));
         let has_room = sum.total_bytes <= limits.max_bytes
             && !(is_inline && self.inline_bytes >= limits.max_inline_bytes)
             && sum.work.transaction_count <= limits.max_work.transaction_count
@@ -142,13 +151,48 @@ impl Usage {
     }
 }
 
-/// Shortens `feeds` to what fits. The one with the least share for its weight goes next, or else that which expires first.
-fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
+/// Returns the index of the feed whose turn is at `height`. Those with a candidate take turns, in proportion to their weights.
+fn find_turn(feeds: &[Feed], height: Height) -> usize {
+    let weights = feeds.iter().map(|feed| if feed.candidates.is_empty() { 0 } else { feed.weight as u128 });
+    let position =
+        (u128::from(height.0.wrapping_mul(TURN_STEP)) * weights.clone().sum::<u128>()) >> u64::BITS;
+    let mut end = 0;
+    weights
+        .take_while(|weight| {
+            end += weight;
+            end <= position
+        })
+        .count()
+}
+
+/// Returns the index of the feed that goes first. Transactions of over half a block exclude each other, and by turns alone
+/// some would expire. So at even heights such a one yields its turn to one that expires sooner. A sender chooses the expiry,
+/// so that gains no turn of a smaller transaction or a heavier feed.
+fn find_first_feed(feeds: &[Feed], height: Height, limits: BlockLimits) -> usize {
+    let turn_index = find_turn(feeds, height);
+    let find_large_expiry_ms = |index: usize| {
+        let head = feeds.get(index)?.candidates.first()?;
+        let is_large =
+            2 * Usage::default().add_unchecked(head, limits).compute_dominant_share(limits) > UNIT_COUNT;
+        (is_large && feeds[index].weight >= feeds[turn_index].weight).then_some((head.expires_at_ms, index))
+    };
+    if !height.0.is_multiple_of(2) || find_large_expiry_ms(turn_index).is_none() {
+        return turn_index;
+    }
+    (0..feeds.len()).filter_map(find_large_expiry_ms).min().map_or(turn_index, |(_, index)| index)
+}
+
+/// Shortens `feeds` to what fits. After one candidate of the first feed, the feed goes next that has the least share for
+/// its weight, with half of its next candidate.
+fn truncate_feeds(feeds: &mut [Feed], height: Height, limits: BlockLimits) {
     let (mut usage, mut selected_ids) = (Usage::default(), HashSet::<_, IdHasher>::default());
     let (mut feed_usages, mut counts) = (vec![Usage::default(); feeds.len()], vec![0; feeds.len()]);
+    let first_index = find_first_feed(feeds, height, limits);
     let get_key = |index: usize, count: usize, feed_usage: Usage| {
-        let share = feed_usage.compute_dominant_share(limits) / feeds[index].weight as u128;
-        Some(Reverse((share, feeds[index].candidates.get(count)?.expires_at_ms, index)))
+        let next_usage = feed_usage.add_unchecked(feeds[index].candidates.get(count)?, limits);
+        let shares = feed_usage.compute_dominant_share(limits) + next_usage.compute_dominant_share(limits);
+        let share = if (index, count) == (first_index, 0) { 0 } else { shares / feeds[index].weight as u128 };
+        Some(Reverse((share, (index + feeds.len() - first_index) % feeds.len(), index)))
     };
     let mut keys = BinaryHeap::from_iter((0..feeds.len()).filter_map(|index| get_key(index, 0, usage)));
     while let Some(Reverse((.., index))) = keys.pop() {
@@ -157,7 +201,7 @@ fn truncate_feeds(feeds: &mut [Feed], limits: BlockLimits) {
             // ORDER: the feed ends at a candidate that does not fit.
             let Some(sum) = usage.add_candidate(candidate, limits) else { continue };
             usage = sum;
-            feed_usages[index] = feed_usages[index].add_candidate(candidate, limits).unwrap_or(sum);
+            feed_usages[index] = feed_usages[index].add_unchecked(candidate, limits);
             selected_ids.insert(candidate.id);
         }
         counts[index] += 1;
@@ -193,6 +237,7 @@ fn limit_cut_cost(feeds: &mut [Feed], context: &Context) {
 /// The lanes must precede the offers in `feeds`, in the order of their sources.
 pub fn select_transactions<'a>(
     mut feeds: Vec<Feed>,
+    height: Height,
     limits: BlockLimits,
     store: &'a Store,
     context: &Context,
@@ -203,29 +248,29 @@ pub fn select_transactions<'a>(
         .try_fold(Usage::default(), |usage, candidate| usage.add_candidate(candidate, limits))
         .is_none()
     {
-        truncate_feeds(&mut feeds, limits);
+        truncate_feeds(&mut feeds, height, limits);
     }
     let count = feeds.iter().map(|feed| feed.candidates.len()).sum();
     let mut selected_ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
-    let (mut inline, mut named, mut usage) = (Vec::new(), Vec::with_capacity(count), Usage::default());
-    let limits = BlockLimits { max_inline_bytes: usize::MAX, ..limits };
-    for candidate in feeds.iter().flat_map(|feed| &feed.candidates) {
-        if !selected_ids.insert(candidate.id) {
-            continue;
-        }
-        // ORDER: nothing follows a candidate that does not fit, as if two feeds claim different gas for it.
-        let Some(sum) = usage.add_candidate(candidate, limits) else { break };
+    let (mut inline, mut named, mut encoded_size) = (Vec::new(), Vec::with_capacity(count), 0);
+    // Each has been counted once. The gas that another feed claims for it must not end the block.
+    for candidate in
+        feeds.iter().flat_map(|feed| &feed.candidates).filter(|candidate| selected_ids.insert(candidate.id))
+    {
         match candidate.origin {
             Origin::Offer(transaction) => inline.push(transaction.clone()),
             Origin::Batch(batch, index) => named.push((batch, index)),
         }
-        usage = sum;
+        encoded_size += candidate.encoded_size;
     }
+    debug_assert!(
+        encoded_size <= limits.max_bytes && selected_ids.len() as u64 <= limits.max_work.transaction_count
+    );
     let groups = named.chunk_by(|first, second| std::ptr::eq(first.0, second.0));
     let parts = Vec::from_iter(groups.filter_map(|group| {
         let signed = &group[0].0.signed;
         CutPart::new(signed.header.id, signed.get_fingerprint(), group.iter().map(|&(_, index)| index))
     }));
     let runs = store.resolve_parts(&parts).expect("the candidates are from complete batches of store");
-    Selection { runs, parts, inline, encoded_size: usage.total_bytes }
+    Selection { runs, parts, inline, encoded_size }
 }

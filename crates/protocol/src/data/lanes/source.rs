@@ -14,6 +14,7 @@ use super::{
     store::{Lane, Store},
 };
 use crate::{
+    budget::{compute_transactions_cost_us, get_transaction_cost_us},
     chain::Chain,
     data::{recent_bytes::RecentBytes, sources::is_source},
     execution::Work,
@@ -109,8 +110,15 @@ impl Source {
     }
 
     /// Removes the offered entries that are final or expired, after a final block of `body_bytes` at `slot_time_ms`.
-    pub fn record_final(&mut self, body_bytes: usize, slot_time_ms: u64, chain: &Chain, context: &Context) {
+    pub fn record_final(
+        &mut self,
+        (body_bytes, transaction_count): (usize, usize),
+        slot_time_ms: u64,
+        chain: &Chain,
+        context: &Context,
+    ) {
         self.open_ids = None;
+        self.queue.record_new(compute_transactions_cost_us(body_bytes, transaction_count), context);
         self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
         self.prefers_offers = context.config.validator_count >= LARGE_SET_SIZE
             && self.is_chain_load_below(MAX_INLINE_LOAD_BYTES, context);
@@ -195,7 +203,10 @@ impl Source {
                 || entry.transaction.get_encoded_size() > context.config.parameters.max_block_bytes
             {
                 self.queue.record_dropped(sender, &entry);
-            } else if !(drops_duplicates && self.is_duplicate(&entry, store, chain, context)) {
+            } else if drops_duplicates && self.is_duplicate(&entry, store, chain, context) {
+                self.queue.record_duplicate(sender, &entry, context);
+            } else {
+                self.queue.record_new(get_transaction_cost_us(&entry.transaction), context);
                 self.append_entry(entry, false);
             }
         }

@@ -186,6 +186,15 @@ impl Lane {
         self.iter_open_batches().map(Batch::get_memory_bytes).sum()
     }
 
+    /// The size of the open entries, if those of one batch are equal.
+    pub fn sum_open_encoded_bytes(&self) -> usize {
+        let measure_batch = |batch: &Batch| {
+            let (payload, indices) = batch.get_open_entries()?;
+            Some(batch.signed.header.layout.body_bytes as usize * indices.len() / payload.get_length().max(1))
+        };
+        self.iter_open_batches().filter_map(measure_batch).sum()
+    }
+
     fn sum_open_block_bytes(&self, context: &Context) -> usize {
         self.iter_open_batches().map(|batch| batch.compute_block_bytes(context)).sum()
     }
