@@ -1,0 +1,19 @@
+# Feeds take turns to go first
+
+## The problem
+
+A proposer merged its feeds by their share so far, and broke ties by the expiry. All feeds start at 0, so the sender's expiry decided whether a large transaction
+[never fitted](bug-max-gas-transaction-blocks-lane.md) or [always won](bug-whole-block-gas-claim-wins-every-tie.md).
+
+| Option | Result |
+|---|---|
+| Ties by age | Not built. Offers have none, and a faulty source can queue old transactions |
+| Ties by rotation | Not built. Each faulty validator would get as many turns as a region, and a claim of 99% fits behind one small transaction anyway |
+| One feed goes first, by weighted turns. The others are ranked with half of their next transaction | Fixes both. But with one transaction in each block, the slowest took 14.6 s instead of 9.6, and one expired in 4 of 8 seeds of `largest_transactions_of_many_clients_do_not_expire_in_the_smallest_blocks` |
+| **Also, at even heights, a transaction of over half a block yields its turn to another such that expires sooner** | Chosen. 9.6 s at the median of 8 seeds, 10.1 s at worst, and none expires |
+
+Turns follow multiples of the golden ratio, since the total weight changes from block to block, and a remainder of the height would then be random.
+
+## What remains
+
+A faulty entry validator can still claim a block's gas for many transactions in the lane of a correct source. That is from reading. The others then leave that source, and offer their transactions themselves.
