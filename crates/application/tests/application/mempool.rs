@@ -1,10 +1,10 @@
 //! CheckTx, its lock and the recheck: rule 4.
 
-use std::{thread, time::Duration};
+use std::{sync::mpsc, thread, time::Duration};
 
 use tiercert_application::{
     CheckError, RequestError,
-    testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, TestNode, create_transaction, run_future},
+    testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, PoolRequest, TestNode, create_transaction, run_future},
 };
 use tiercert_types::{Outcome, Transaction};
 
@@ -96,16 +96,44 @@ fn recheck_without_a_response_does_not_stop_the_execution() {
 fn consecutive_nonces_are_accepted_in_order_across_commits() {
     let (node, mock) = start_node();
     let transactions = Vec::from_iter((0..2000).map(|nonce| create_transaction(nonce.to_string())));
-    let start_requests =
-        |chunk: &[Transaction]| Vec::from_iter(chunk.chunks(10).map(|own| node.start_request(0, own, 0)));
-    let mut requests = start_requests(&transactions[..100]);
-    for (index, block) in transactions.chunks(100).enumerate() {
-        let next_requests = start_requests(transactions.chunks(100).nth(index + 1).unwrap_or_default());
-        for results in std::mem::replace(&mut requests, next_requests) {
-            assert_eq!(run_future(results).unwrap(), vec![Ok(Outcome::Accepted); 10]);
+    let (pool, parts) = mpsc::channel::<PoolRequest>();
+    *node.chain.pool.lock() = Some(pool);
+    let (sender, accepted) = mpsc::channel();
+    thread::spawn(move || {
+        for (submissions, reply) in parts {
+            let outcomes = vec![Outcome::Accepted; submissions.len()];
+            submissions.into_iter().for_each(|submission| sender.send(submission.transaction).unwrap());
+            drop(reply.send(outcomes));
         }
-        node.store_block(block);
-        node.certify_blocks();
-    }
+    });
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            // On a slow machine the last ones time out, and are sent again.
+            let mut unsent = &transactions[..];
+            while !unsent.is_empty() {
+                let requests = Vec::from_iter(unsent.chunks(1).map(|own| node.start_request(0, own, 0)));
+                let results = run_future(async {
+                    let mut results = Vec::new();
+                    for request in requests {
+                        results.extend(request.await.unwrap());
+                    }
+                    results
+                });
+                let accepted_count = results.iter().take_while(|result| result.is_ok()).count();
+                assert!(
+                    results[accepted_count..]
+                        .iter()
+                        .all(|result| *result == Err(RequestError::Overloaded.into()))
+                );
+                unsent = &unsent[accepted_count..];
+            }
+        });
+        for expected in transactions.chunks(100) {
+            let receive = |_| accepted.recv_timeout(Duration::from_secs(60)).unwrap();
+            assert_eq!(Vec::from_iter((0..100).map(receive)), expected);
+            node.store_block(expected);
+            node.certify_blocks();
+        }
+    });
     assert_eq!(mock.get_state().counter, 2000);
 }

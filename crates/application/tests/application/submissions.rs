@@ -205,6 +205,21 @@ fn light_client_passes_a_heavy_one_whose_excess_is_refused() {
 }
 
 #[test]
+fn batch_of_slow_checks_is_shorter_than_max_pending_checks() {
+    let (node, mock) =
+        start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = Some(512));
+    mock.process.lock().check_delay = Duration::from_millis(3);
+    mock.inject_fault("New free heavy 45", Fault::Block);
+    let _heavy_request = node.start_request(0, &build_free_transactions("heavy", 4096), 0);
+    mock.wait_for_call("New free heavy 45");
+    mock.take_calls();
+    let _light_request = start_request(&node, 1, &["0"]);
+    mock.resume();
+    mock.wait_for_call("New 0");
+    assert!(mock.take_calls().iter().take(70).any(|call| call == "New 0"));
+}
+
+#[test]
 fn clients_take_turns_at_the_checks() {
     let (node, mock) = start_node();
     mock.inject_fault("New 0", Fault::Block);
