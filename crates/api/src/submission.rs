@@ -103,12 +103,21 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    /// Fails unless the pool has accepted the transaction, or only the blocks decide it.
-    pub fn check_outcome(&self, outcome: Result<Outcome>) -> Result<()> {
-        match outcome? {
-            Outcome::Refused(refusal) => Err(refusal.into()),
-            Outcome::Unknown if self.standing == Standing::New => Err(ApiError::from_unknown_outcome()),
-            Outcome::Accepted | Outcome::Unknown => Ok(()),
+    /// Fails if the transaction is refused or rejected, unless another copy of it has become final meanwhile. Returns
+    /// whether its outcome is known or left to [`confirm_inclusions`].
+    pub fn apply_outcome(&mut self, ledger: &Ledger, outcome: Result<Outcome>) -> Result<bool> {
+        let result = match outcome {
+            Ok(Outcome::Accepted) => return Ok(true),
+            Ok(Outcome::Unknown) => Ok(self.standing.needs_inclusion()),
+            Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
+            Err(error) => Err(error),
+        };
+        match ledger.find_transaction(&ledger.get_progress(), &self.id, Some(self.expires_at_ms)) {
+            Ok(Lookup::Found(_)) => {
+                self.standing = Standing::Final;
+                Ok(true)
+            }
+            _ => result,
         }
     }
 }
@@ -132,23 +141,10 @@ pub(crate) async fn submit_to_pool(
         let reply = async { Some(reply.await.ok()?.into_iter().map(Ok).collect()) };
         return wait_for_outcomes(api, count, deadline, reply).await;
     };
-    let keys = Vec::from_iter(submissions.iter().map(|own| (own.id, own.transaction.expires_at_ms)));
-    let mut results = match host.submit_transactions(&api.ledger, submissions, origin) {
+    match host.submit_transactions(&api.ledger, submissions, origin) {
         Ok(reply) => wait_for_outcomes(api, count, deadline, reply).await,
-        Err(error) => return vec![Err(error); count],
-    };
-    // CheckTx may reject a resent transaction whose first copy has become final meanwhile.
-    let is_rejected =
-        |result: &Result<_>| result.as_ref().is_err_and(|error| !error.get_code().is_transient());
-    let progress = api.ledger.get_progress();
-    for (result, (id, expires_at_ms)) in
-        results.iter_mut().zip(keys).filter(|(result, _)| is_rejected(result))
-    {
-        if let Ok(Lookup::Found(_)) = api.ledger.find_transaction(&progress, &id, Some(expires_at_ms)) {
-            *result = Ok(Outcome::Accepted);
-        }
+        Err(error) => vec![Err(error); count],
     }
-    results
 }
 
 /// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later, but not long after the node stops being ready.

@@ -121,9 +121,13 @@ impl CheckQueue {
         mem::take(&mut self.parts)
     }
 
-    /// Returns up to `max_count` checks, in equal numbers from the next clients. The caller must pass them to
+    /// Returns up to `max_count` checks from the next clients. The caller must pass them to
     /// [`finish_checks`](Self::finish_checks) before any Commit.
-    pub fn start_checks(&mut self, max_count: usize) -> Vec<Check> {
+    ///
+    /// A client's turn is an equal part of `max_count`, or of `round_length` if that is more. With shorter turns all
+    /// requests would end together, and leave the application idle while they wait for the pool.
+    pub fn start_checks(&mut self, max_count: usize, round_length: usize) -> Vec<Check> {
+        let turn_length = round_length / self.scheduled.len().max(1);
         let (later, earlier) = (
             self.scheduled.range((Excluded(self.last_client), Unbounded)),
             self.scheduled.range(..=self.last_client),
@@ -133,7 +137,12 @@ impl CheckQueue {
         let mut all_usage = Usage::default();
         for (index, &client_id) in client_ids.iter().enumerate() {
             let (start_length, mut own_usage) = (checks.len(), Usage::default());
-            let max_length = start_length + (max_count - start_length) / (client_ids.len() - index);
+            let free_count = max_count - start_length;
+            if free_count == 0 {
+                break;
+            }
+            let max_length =
+                start_length + turn_length.max(free_count / (client_ids.len() - index)).clamp(1, free_count);
             let mut has_duplicate = false;
             let client = self.clients.get_mut(&client_id).filter(|client| client.paused_since.is_none());
             'turn: for request in client.into_iter().flat_map(|client| &mut client.requests) {

@@ -34,10 +34,25 @@ const BATCH_DURATION: Duration = Duration::from_millis(100);
 const MIN_BATCH_LENGTH: usize = 8;
 const BATCH_GROWTH_FACTOR: usize = 4;
 
-/// Returns the most checks of the batch after one that had `check_count` of `max_count`, and took `duration`.
-fn compute_batch_length(max_count: usize, check_count: usize, duration: Duration) -> usize {
-    let fitting_count = (check_count as f64 * BATCH_DURATION.div_duration_f64(duration)) as usize;
-    fitting_count.min(max_count.max(BATCH_GROWTH_FACTOR * check_count)).max(MIN_BATCH_LENGTH)
+/// Sizes the batches by the duration of the last one.
+struct BatchLimits {
+    max_pending_checks: usize,
+    batch_length: usize,
+    /// The checks that take [`BATCH_DURATION`].
+    round_length: usize,
+}
+
+impl BatchLimits {
+    fn new(max_pending_checks: usize) -> Self {
+        Self { max_pending_checks, batch_length: MIN_BATCH_LENGTH.min(max_pending_checks), round_length: 0 }
+    }
+
+    fn record_batch(&mut self, check_count: usize, duration: Duration) {
+        self.round_length = (check_count as f64 * BATCH_DURATION.div_duration_f64(duration)) as usize;
+        let max_length = self.batch_length.max(BATCH_GROWTH_FACTOR * check_count);
+        self.batch_length =
+            self.round_length.min(max_length).max(MIN_BATCH_LENGTH).min(self.max_pending_checks);
+    }
 }
 
 /// Forwards checked transactions, takes the pool's outcomes and applies the timeouts, in any state of the application.
@@ -82,7 +97,7 @@ pub(crate) async fn serve_checks(
     connection: &mut Connection,
 ) -> Result<Infallible, Failure> {
     let mut status = shared.status.subscribe();
-    let (max_pending_checks, mut batch_length) = (status.borrow().max_pending_checks, MIN_BATCH_LENGTH);
+    let mut limits = BatchLimits::new(status.borrow().max_pending_checks);
     loop {
         let guard = check_lock.lock().await;
         let is_ready = status.borrow_and_update().is_ready();
@@ -94,19 +109,19 @@ pub(crate) async fn serve_checks(
                 queue.has_scheduled_clients(),
             )
         };
-        let (start_time, max_count) = (Instant::now(), batch_length.min(max_pending_checks));
+        let (start_time, max_count) = (Instant::now(), limits.batch_length);
         if can_check && has_rechecks {
             let rechecks = shared.check_queue.lock().mempool.list_rechecks(max_count);
             let verdicts = send_checks(shared, connection, rechecks.iter(), CheckTxType::Recheck).await?;
             let (verdicts, duration) = (verdicts.iter().map(Result::is_ok), start_time.elapsed());
-            batch_length = compute_batch_length(max_count, rechecks.len(), duration);
+            limits.record_batch(rechecks.len(), duration);
             let rejected_ids = shared.check_queue.lock().mempool.record_rechecks(verdicts, duration);
             rejected_ids.into_iter().for_each(|id| shared.node.evict_transaction(id));
         } else if can_check && has_clients {
-            let checks = shared.check_queue.lock().start_checks(max_count);
+            let checks = shared.check_queue.lock().start_checks(max_count, limits.round_length);
             let submissions = checks.iter().filter(|check| check.is_new).map(|check| &check.submission);
             let verdicts = send_checks(shared, connection, submissions, CheckTxType::New).await?;
-            batch_length = compute_batch_length(max_count, verdicts.len(), start_time.elapsed());
+            limits.record_batch(verdicts.len(), start_time.elapsed());
             shared.check_queue.lock().finish_checks(checks, verdicts, start_time.elapsed());
             shared.queue_changed.notify_one();
         } else {

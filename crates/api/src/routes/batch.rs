@@ -126,18 +126,24 @@ fn find_candidates(
 
 /// Takes one of `outcomes` for each of `candidates` that needs the pool. Returns the number of `candidates` up to the
 /// last one that was passed on.
-fn apply_outcomes(candidates: &mut [Result<Candidate>], outcomes: Vec<Result<Outcome>>) -> usize {
+fn apply_outcomes(
+    api: &ApiState,
+    candidates: &mut [Result<Candidate>],
+    outcomes: Vec<Result<Outcome>>,
+) -> usize {
     let (mut outcomes, mut submitted_length) = (outcomes.into_iter(), 0);
     for (index, result) in candidates.iter_mut().enumerate() {
-        let Some(candidate) = result.as_ref().ok().filter(|candidate| candidate.standing.needs_pool()) else {
+        let Some(candidate) = result.as_mut().ok().filter(|candidate| candidate.standing.needs_pool()) else {
             continue;
         };
         let outcome = outcomes.next().unwrap_or(Ok(Outcome::Unknown));
         if let Ok(Outcome::Accepted | Outcome::Unknown) = outcome {
             submitted_length = index + 1;
         }
-        if let Err(error) = candidate.check_outcome(outcome) {
-            *result = Err(error);
+        match candidate.apply_outcome(&api.ledger, outcome) {
+            Ok(true) => {}
+            Ok(false) => *result = Err(ApiError::from_unknown_outcome()),
+            Err(error) => *result = Err(error),
         }
     }
     submitted_length
@@ -191,7 +197,7 @@ pub(super) async fn submit_batch(
         let _lease = charge_errors(&api, client, &mut candidates);
         let origin = Origin { client, via, request_body: request_body.clone() };
         submitted_length =
-            apply_outcomes(&mut candidates, submit_to_pool(&api, submissions, origin, deadline).await);
+            apply_outcomes(&api, &mut candidates, submit_to_pool(&api, submissions, origin, deadline).await);
     }
     if candidates.iter().flatten().any(|candidate| candidate.standing.needs_inclusion()) {
         let _lease = charge_errors(&api, client, &mut candidates);

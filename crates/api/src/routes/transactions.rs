@@ -11,9 +11,7 @@ use axum::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiercert_application::Origin;
-use tiercert_types::{
-    ClientId, Hash, Height, Level, Outcome, ResultProof, Submission, Transaction, TransactionProof,
-};
+use tiercert_types::{ClientId, Hash, Height, Level, ResultProof, Submission, Transaction, TransactionProof};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -152,22 +150,19 @@ impl<'a> Wait<'a> {
         self.apply_timeout(level, MIN_WAIT_DURATION, Box::pin(result)).await
     }
 
-    /// Returns the standing of the transaction and the pool's outcome, which is `Accepted` if no pool needs it.
-    async fn submit_transaction(
-        &self,
-        transaction: Transaction,
-        body: Bytes,
-    ) -> Result<(Candidate, Outcome)> {
+    /// Also returns the result of [`Candidate::apply_outcome`].
+    async fn submit_transaction(&self, transaction: Transaction, body: Bytes) -> Result<(Candidate, bool)> {
         let (&Self { api, client, id, .. }, expires_at_ms) = (self, transaction.expires_at_ms);
         let standing = Standing::find(&api.ledger, &api.ledger.get_progress(), &id, expires_at_ms)?;
-        let mut outcome = Outcome::Accepted;
+        let (mut candidate, mut is_known) = (Candidate { id, expires_at_ms, standing }, true);
         if standing.needs_pool() {
             let request_body = api.uploads.charge_submission(body, client, 1, 0)?;
             let origin = Origin { client, via: Bytes::new(), request_body };
             let submissions = vec![Submission { id, transaction, gas_wanted: 0 }];
-            outcome = submit_to_pool(api, submissions, origin, self.deadline).await.remove(0)?;
+            let outcome = submit_to_pool(api, submissions, origin, self.deadline).await.remove(0);
+            is_known = candidate.apply_outcome(&api.ledger, outcome)?;
         }
-        Ok((Candidate { id, expires_at_ms, standing }, outcome))
+        Ok((candidate, is_known))
     }
 }
 
@@ -210,8 +205,10 @@ pub(super) async fn submit_transaction(
     }
     let submission = wait.submit_transaction(transaction, body);
     let Some(level) = query.wait else {
-        let (candidate, outcome) = submission.await?;
-        candidate.check_outcome(Ok(outcome))?;
+        let (candidate, is_known) = submission.await?;
+        if !is_known {
+            return Err(ApiError::from_unknown_outcome());
+        }
         if candidate.standing.needs_inclusion() {
             let mut candidates = [Ok(candidate)];
             // The box keeps the futures of other submissions small.
@@ -222,10 +219,7 @@ pub(super) async fn submit_transaction(
         return Ok((StatusCode::ACCEPTED, Json(Accepted { id })).into_response());
     };
     // The blocks decide an unknown outcome.
-    let (candidate, outcome) = wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?;
-    if let Outcome::Refused(refusal) = outcome {
-        return Err(refusal.into());
-    }
+    let (candidate, _) = wait.apply_timeout(level, MIN_WAIT_DURATION, submission).await?;
     let response = match needs_result {
         true => wait.wait_for_result(level).await.map(|proof| Json(proof).into_response()),
         false => wait.wait_for_proof(level).await.map(|proof| Json(proof).into_response()),

@@ -80,6 +80,16 @@ async fn wait_outlasts_an_unknown_outcome_and_its_refusal_shows_the_submission()
 }
 
 #[tokio::test]
+async fn refused_transaction_that_has_become_final_gets_its_id() {
+    let (mut validator, transactions) = (start_without_replies(), build_transactions(2, 8));
+    let batch = validator.spawn_request(build_submission("/batch", &transactions));
+    let command = take_command(&validator).await;
+    validator.save_block(None, &transactions[1..]);
+    send_outcomes(command, &[Outcome::Refused(Refusal::Syncing); 2]);
+    assert_eq!(parse_results(&batch.await.unwrap()), ["syncing", &format_id(&transactions[1])]);
+}
+
+#[tokio::test]
 async fn late_transaction_in_the_pool_gets_no_refusal() {
     let (validator, now_ms) = (Validator::start(), get_time_ms());
     let transactions = [build_transaction("late", now_ms - 100), build_transaction("new", now_ms + 60_000)];

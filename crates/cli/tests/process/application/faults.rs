@@ -228,8 +228,9 @@ fn resent_transaction_that_becomes_final_during_its_check_is_not_rejected() {
     wait_for("the check", || marker.exists().then_some(()));
     let height = nodes.finalize_transaction(&transaction)["finality"]["header"]["height"].as_u64().unwrap();
     wait_for_status(&nodes.cluster.get_api_url(1), |status| status.full_height >= height);
-    fs::remove_file(marker).unwrap();
+    // The check holds back every Commit, until the application is not ready and its waiting submissions are refused.
     let (status, proof) = resend.join().unwrap();
+    fs::remove_file(marker).unwrap();
     assert_eq!((status, &proof["id"]), (200, &json!(transaction.compute_id())), "{proof}");
 }
 
