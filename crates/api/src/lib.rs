@@ -32,6 +32,7 @@ mod progress;
 mod replay;
 mod replication;
 mod replication_frames;
+mod responses;
 mod retention;
 mod routes;
 mod search;

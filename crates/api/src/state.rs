@@ -20,6 +20,7 @@ use crate::{
     nonces::NonceBatcher,
     replay::Replays,
     replication_frames::Replication,
+    responses::UnreadResponses,
     uploads::Uploads,
     waits::Waits,
 };
@@ -40,8 +41,7 @@ const REPLAY_BYTES_DIVISOR: usize = 8;
 pub(crate) struct ApiState {
     pub ledger: Arc<Ledger>,
     pub application: Option<Arc<ApplicationHost>>,
-    /// The unread result lists and query responses.
-    pub application_bytes: Arc<Budget>,
+    pub unread_responses: Arc<UnreadResponses>,
     pub result_list_jobs: JobQueue,
     pub limits: Limits,
     pub commands: CommandSender,
@@ -107,7 +107,7 @@ impl ApiState {
         Self {
             start_time_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             application,
-            application_bytes: Budget::new("bytes of unread results and queries", limits.max_response_bytes),
+            unread_responses: UnreadResponses::new(limits.max_response_bytes),
             result_list_jobs: JobQueue::new("result lists"),
             commands: CommandSender(commands),
             history: History::new(ledger.clone()),

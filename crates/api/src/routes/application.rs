@@ -1,12 +1,10 @@
 //! The results of executed blocks, and queries of the application's state.
 
-use std::sync::Arc;
 
 use axum::{
     Extension, Json,
     extract::State,
-    http::header,
-    response::{IntoResponse, Response},
+    response::Response,
 };
 use bytes::Bytes;
 use serde::Serialize;
@@ -20,10 +18,10 @@ use utoipa::ToSchema;
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_id, parse_json};
 use crate::{
-    budget::{Budget, attach_guard},
     error::{ErrorCode, Result},
     jobs::MAX_READ_DELAY,
     json::append_json,
+    responses::UnreadResponses,
     state::ApiState,
 };
 
@@ -34,12 +32,15 @@ struct BlockResults<'a> {
     results: &'a [TransactionResult],
 }
 
-/// The application decides the size of `value`, so it counts against `budget` until the client has read it.
-fn build_counted_response(budget: &Arc<Budget>, value: &impl Serialize) -> Result<Response> {
+/// The application decides the size of `value`, so it counts in `responses` until the client has read it.
+fn build_counted_response(
+    responses: &UnreadResponses,
+    client: ClientId,
+    value: &impl Serialize,
+) -> Result<Response> {
     let mut json = Vec::new();
     append_json(&mut json, value);
-    let reservation = budget.reserve(json.len().min(budget.get_capacity()))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], attach_guard(json.into(), reservation)).into_response())
+    responses.build_response(client, "application/json", json.into_boxed_slice().into())
 }
 
 pub(super) async fn get_result(
@@ -96,15 +97,20 @@ pub(super) async fn get_block_result(
     responses((status = 200, description = "The results", body = BlockResults)))]
 pub(super) async fn get_block_results(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     path: PathResult<Height>,
     query: QueryResult<LevelQuery>,
 ) -> Result<Response> {
     let (height, level) = (path?.0, query?.get_level());
     let results = api.get_application()?.results.get_results(height, api.ledger.get_progress()).await?;
     let execution = results.certification.build_proof(level, api.ledger.get_progress(), &api.history).await?;
-    let budget = api.application_bytes.clone();
+    let responses = api.unread_responses.clone();
     let job = move || {
-        build_counted_response(&budget, &BlockResults { execution, results: &results.certified.results })
+        build_counted_response(
+            &responses,
+            client,
+            &BlockResults { execution, results: &results.certified.results },
+        )
     };
     Ok(allow_caching(&api, level, api.result_list_jobs.run_job_within(MAX_READ_DELAY, job).await?))
 }
@@ -192,5 +198,5 @@ pub(super) async fn query_application(
             None
         },
     };
-    build_counted_response(&api.application_bytes, &response)
+    build_counted_response(&api.unread_responses, client, &response)
 }

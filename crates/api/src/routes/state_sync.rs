@@ -3,8 +3,7 @@
 use axum::{
     Extension, Json,
     extract::State,
-    http::header,
-    response::{IntoResponse, Response},
+    response::Response,
 };
 use bytes::Bytes;
 use tiercert_application::abci::messages::RequestLoadSnapshotChunk;
@@ -16,7 +15,6 @@ use tokio::time::{Duration, timeout};
 use super::support::{Api, PathResult};
 use crate::{
     application::encode_results_page,
-    budget::attach_guard,
     error::{ApiError, ErrorCode, Result},
     jobs::MAX_READ_DELAY,
     state::ApiState,
@@ -25,10 +23,8 @@ use crate::{
 /// An application may compute a chunk on demand.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn build_binary_response(api: &ApiState, bytes: Bytes) -> Result<Response> {
-    let reservation = api.application_bytes.reserve(bytes.len().min(api.application_bytes.get_capacity()))?;
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], attach_guard(bytes, reservation))
-        .into_response())
+fn build_binary_response(api: &ApiState, client: ClientId, bytes: Bytes) -> Result<Response> {
+    api.unread_responses.build_response(client, "application/octet-stream", bytes)
 }
 
 async fn wait_for_application<T, E: Into<ApiError>>(
@@ -69,7 +65,11 @@ pub(super) async fn get_snapshot_chunk(
 ) -> Result<Response> {
     let ((height, format, chunk), application) = (path?.0, &api.get_application()?.application);
     let request = RequestLoadSnapshotChunk { height, format, chunk };
-    build_binary_response(&api, wait_for_application(application.load_snapshot_chunk(client, request)).await?)
+    build_binary_response(
+        &api,
+        client,
+        wait_for_application(application.load_snapshot_chunk(client, request)).await?,
+    )
 }
 
 /// Get the certified results of some blocks, for a node that has lost them.
@@ -77,7 +77,11 @@ pub(super) async fn get_snapshot_chunk(
     params(("app_heights" = String, Path, description = "Up to 64 heights, separated by commas")),
     responses((status = 200, content_type = "application/octet-stream", body = String,
         description = "A Borsh list of heights and their results. It skips those that the node lacks, and ends after 1 MiB")))]
-pub(super) async fn get_results_page(State(api): Api, path: PathResult<String>) -> Result<Response> {
+pub(super) async fn get_results_page(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+    path: PathResult<String>,
+) -> Result<Response> {
     let app_heights: Option<Vec<u64>> = path?.0.split(',').map(|text| text.parse().ok()).collect();
     let app_heights =
         app_heights.filter(|heights| heights.len() <= MAX_RESULTS_HEIGHT_COUNT).ok_or_else(|| {
@@ -87,21 +91,33 @@ pub(super) async fn get_results_page(State(api): Api, path: PathResult<String>) 
         })?;
     let application = api.get_application()?.application.clone();
     let job = move || Ok(encode_results_page(&application, &app_heights));
-    build_binary_response(&api, api.result_list_jobs.run_job_within(MAX_READ_DELAY, job).await?.into())
+    build_binary_response(
+        &api,
+        client,
+        api.result_list_jobs.run_job_within(MAX_READ_DELAY, job).await?.into(),
+    )
 }
 
 /// Get the state from which a node evaluates the changes of an epoch.
 #[utoipa::path(get, path = "/v1/replication/checkpoints/{epoch}", tag = "replication", params(("epoch" = u64, Path)),
     responses((status = 200, content_type = "application/octet-stream", body = String,
         description = "A Borsh-encoded `Checkpoint`")))]
-pub(super) async fn get_checkpoint(State(api): Api, path: PathResult<Epoch>) -> Result<Response> {
+pub(super) async fn get_checkpoint(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+    path: PathResult<Epoch>,
+) -> Result<Response> {
     let (epoch, ledger) = (path?.0, api.ledger.clone());
     let job = move || {
         (ledger.get_ceremony_store().and_then(|store| store.load_checkpoint(epoch))).ok_or_else(|| {
             ErrorCode::NotFound.with_message(format!("the node has no checkpoint of epoch {epoch}"))
         })
     };
-    build_binary_response(&api, api.replication.jobs.run_job_within(MAX_READ_DELAY, job).await?.into())
+    build_binary_response(
+        &api,
+        client,
+        api.replication.jobs.run_job_within(MAX_READ_DELAY, job).await?.into(),
+    )
 }
 
 /// Get a block without its transactions. A node that prunes keeps those of the ceremony of the present shares.
@@ -109,7 +125,11 @@ pub(super) async fn get_checkpoint(State(api): Api, path: PathResult<Epoch>) -> 
     params(("height" = u64, Path)),
     responses((status = 200, content_type = "application/octet-stream", body = String,
         description = "The header, the metadata and the system data, in Borsh")))]
-pub(super) async fn get_ceremony_block(State(api): Api, path: PathResult<Height>) -> Result<Response> {
+pub(super) async fn get_ceremony_block(
+    State(api): Api,
+    Extension(client): Extension<ClientId>,
+    path: PathResult<Height>,
+) -> Result<Response> {
     let (height, ledger) = (path?.0, api.ledger.clone());
     ledger.get_progress().ensure_reached(height, Level::Full)?;
     let job = move || {
@@ -119,5 +139,9 @@ pub(super) async fn get_ceremony_block(State(api): Api, path: PathResult<Height>
         };
         Ok(borsh::to_vec(&block).expect("encoding into a vector cannot fail"))
     };
-    build_binary_response(&api, api.replication.jobs.run_job_within(MAX_READ_DELAY, job).await?.into())
+    build_binary_response(
+        &api,
+        client,
+        api.replication.jobs.run_job_within(MAX_READ_DELAY, job).await?.into(),
+    )
 }

@@ -1,0 +1,131 @@
+//! Holds the unread responses whose size an application or a ceremony decides, within one limit.
+//!
+//! Invariant: a response that does not fit ends larger holders before it is refused. So slow readers never keep a client
+//! that holds less from its answer, and responses of one size never end each other.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+};
+
+use axum::{
+    body::Body,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tiercert_types::ClientId;
+
+use crate::{
+    error::{ErrorCode, Result},
+    http2::BUFFER_BYTES,
+};
+
+/// The unread part of a response, or `None` once it is ended.
+type Buffer = Mutex<Option<Bytes>>;
+
+#[derive(Clone)]
+struct Holder {
+    client: ClientId,
+    byte_count: usize,
+    buffer: Weak<Buffer>,
+}
+
+pub(crate) struct UnreadResponses {
+    max_bytes: usize,
+    holders: Mutex<Vec<Holder>>,
+}
+
+impl UnreadResponses {
+    pub fn new(max_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { max_bytes, holders: Mutex::default() })
+    }
+
+    /// The chunks are small, because `io_timeout_ms` applies to each. They are copies, so an ended response frees its memory.
+    pub fn build_response(
+        &self,
+        client: ClientId,
+        content_type: &'static str,
+        body: Bytes,
+    ) -> Result<Response> {
+        let (length, content_type) = (body.len(), [(header::CONTENT_TYPE, content_type)]);
+        // Its connection's memory covers one chunk.
+        if length <= BUFFER_BYTES {
+            return Ok((content_type, body).into_response());
+        }
+        let buffer = Arc::new(Mutex::new(Some(body)));
+        // One response of any size leaves room for others.
+        let byte_count = length.min(self.max_bytes.div_ceil(2)).max(1);
+        self.add_holder(Holder { client, byte_count, buffer: Arc::downgrade(&buffer) })?;
+        let chunks = (0..length).step_by(BUFFER_BYTES).map(move |offset| {
+            let body = buffer.lock().clone().ok_or(io::ErrorKind::ConnectionAborted)?;
+            io::Result::Ok(Bytes::copy_from_slice(&body[offset..length.min(offset + BUFFER_BYTES)]))
+        });
+        let body = Body::from_stream(futures::stream::iter(chunks));
+        Ok((content_type, [(header::CONTENT_LENGTH, length)], body).into_response())
+    }
+
+    /// A refusal ends no response.
+    fn add_holder(&self, new: Holder) -> Result<()> {
+        let mut holders = self.holders.lock();
+        holders.retain(|holder| holder.buffer.strong_count() > 0);
+        let (mut kept, mut ended) = (holders.clone(), Vec::new());
+        let mut totals = BTreeMap::from([(new.client, new.byte_count)]);
+        kept.iter().for_each(|holder| *totals.entry(holder.client).or_default() += holder.byte_count);
+        while !kept.is_empty() && totals.values().sum::<usize>() > self.max_bytes {
+            let is_larger = |holder: &Holder| {
+                totals[&holder.client] > totals[&new.client] || holder.byte_count >= 2 * new.byte_count
+            };
+            let candidates = kept.iter().enumerate().filter(|(_, holder)| is_larger(holder));
+            // Of equal ones this is the newest, whose end wastes the least.
+            let Some((index, _)) =
+                candidates.max_by_key(|(_, holder)| (totals[&holder.client], holder.byte_count))
+            else {
+                let message =
+                    format!("the validator is at its limit of {} bytes of unread responses", self.max_bytes);
+                return Err(ErrorCode::Overloaded.with_message(message));
+            };
+            let holder = kept.remove(index);
+            *totals.entry(holder.client).or_default() -= holder.byte_count;
+            ended.push(holder.buffer);
+        }
+        ended.iter().filter_map(Weak::upgrade).for_each(|buffer| *buffer.lock() = None);
+        kept.push(new);
+        *holders = kept;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyExt;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    async fn count_complete(responses: Vec<Response>) -> usize {
+        let bodies =
+            futures::future::join_all(responses.into_iter().map(|response| response.collect())).await;
+        bodies.iter().flatten().count()
+    }
+
+    #[tokio::test]
+    async fn unread_responses_give_way_to_a_client_with_less_and_to_a_smaller_response() {
+        let responses = UnreadResponses::new(12 * MIB);
+        let respond =
+            |client, length| responses.build_response(ClientId(client), "text/plain", vec![7; length].into());
+        for (client, length, expected_count) in [(2, 3 * MIB, 3), (1, MIB, 3), (2, 40 * MIB, 2), (1, 100, 4)]
+        {
+            let unread = Vec::from_iter((0..4).map(|_| respond(1, 3 * MIB).unwrap()));
+            assert_eq!(respond(1, 3 * MIB).unwrap_err().get_code(), ErrorCode::Overloaded);
+            let mut body = respond(client, length).unwrap().into_body();
+            let first_chunk = body.frame().await.unwrap().unwrap().into_data().unwrap();
+            assert_eq!(first_chunk.len(), length.min(BUFFER_BYTES));
+            assert!([first_chunk, body.collect().await.unwrap().to_bytes()].concat() == vec![7; length]);
+            assert_eq!(count_complete(unread).await, expected_count, "{client} {length}");
+        }
+    }
+}
