@@ -33,4 +33,14 @@ Once the epoch has ended, a replay verifies the checkpoint, and discards a false
 **After `retain_blocks` is raised,** no validator has that many blocks, and the command failed at height 1. A node with `archives` gets them there. A follower without them takes eight ninths of what its sources offer,
 which is the margin of the ordinary case. `follower_starts_from_a_validator_after_the_retention_is_raised` shows it.
 
+## What a tester, a model, found in the first version
+
+| Defect | Fix, and its test |
+|---|---|
+| The archives read only the blocks that a node deletes, which on an empty disk is none. Four replaced disks lost a block that the archive had lost unnoticed | They also read the skipped blocks that another source still has. With only archives as sources that is the whole history, at the speed of their disks. `sync_state_copies_a_block_whose_damage_the_archive_has_not_noticed` |
+| With one of two archives down, each upgraded validator stopped its store votes, and one crash then stopped the saved level | The archives that answer permit the votes. Only two create the file. `unconfirmed_gap_permits_store_votes_while_one_of_two_archives_is_down` |
+| A failed run left `gap.confirmed`, which then covered a follower's skip | Such a skip deletes the file first. `validator_neither_skips_nor_votes_without_blocks_that_no_archive_holds` |
+| Beside a kept application, the command skipped the blocks of its older snapshots, so a rollback stalled the node | It keeps those from the oldest snapshot on, since only Commit reports `retain_height`. `sync_state_keeps_the_blocks_of_the_oldest_snapshot_of_a_kept_application` |
+| An archive's check stopped at the first damaged block, so a lost segment was repaired at one block in 2 s | It reads on, and reports all that it finds |
+
 **A wrong guess.** The first test of a validator with a gap stopped one other validator, and expected no saved block. Two store votes of four suffice.

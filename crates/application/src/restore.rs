@@ -10,7 +10,7 @@ use crate::{
     abci::{
         Connection, Request, Response,
         messages::{
-            RequestApplySnapshotChunk, RequestOfferSnapshot, Snapshot,
+            RequestApplySnapshotChunk, RequestListSnapshots, RequestOfferSnapshot, Snapshot,
             response_apply_snapshot_chunk::Result as ChunkResult,
             response_offer_snapshot::Result as OfferResult,
         },
@@ -92,6 +92,15 @@ impl Restorer {
         match self.connections.query.send_request(build_info_request()).await.map_err(describe_failure)? {
             Response::Info(info) => Ok((info.last_block_height.max(0) as u64, info.last_block_app_hash)),
             _ => Err(describe_failure("the application answered Info with another type")),
+        }
+    }
+
+    pub async fn list_snapshot_heights(&mut self) -> Result<BTreeSet<u64>, RestoreError> {
+        match self.send_request(Request::ListSnapshots(RequestListSnapshots {})).await? {
+            Response::ListSnapshots(list) => {
+                Ok(list.snapshots.iter().map(|snapshot| snapshot.height).collect())
+            }
+            _ => Err(describe_failure("the application answered ListSnapshots with another type")),
         }
     }
 

@@ -213,6 +213,7 @@ impl Reader {
     }
 
     /// Reads about `max_bytes` of `heights` from the disk, and returns the height up to which they are intact.
+    /// It reads on after a damaged block, so that a lost segment is repaired as a whole.
     pub fn find_intact_height(&self, heights: RangeInclusive<Height>, max_bytes: u64) -> Height {
         let previous = self.0.catalog.lock().intact.take().filter(|(time, _)| time.elapsed() < INTACT_PERIOD);
         let (start_time, mut intact) = previous.unwrap_or_else(|| (Instant::now(), RangeSet::new()));
@@ -234,13 +235,20 @@ impl Reader {
                         .for_each(|file| file.evict_cache());
                 }
             }
-            let Ok(Some(bytes)) = self.read_final_encoded(height) else { break };
-            intact.insert(height.0..height.0 + 1);
-            byte_count += MIN_SCRUB_BYTES.max(bytes.len() as u64);
+            let length = match self.read_final_encoded(height) {
+                Ok(Some(bytes)) => {
+                    intact.insert(height.0..height.0 + 1);
+                    bytes.len()
+                }
+                Err(Error::Damaged { .. }) => 0,
+                _ => break,
+            };
+            byte_count += MIN_SCRUB_BYTES.max(length as u64);
             height += 1;
         }
+        let end_height = Height(intact.get(&first_height).map_or(first_height, |range| range.end));
         self.0.catalog.lock().intact = Some((start_time, intact));
-        height.saturating_sub(1).min(*heights.end())
+        end_height.saturating_sub(1).min(*heights.end())
     }
 
     /// As [`Self::scrub`], within `heights`. It also returns the number of bytes that it counted.

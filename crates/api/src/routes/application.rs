@@ -1,11 +1,6 @@
 //! The results of executed blocks, and queries of the application's state.
 
-
-use axum::{
-    Extension, Json,
-    extract::State,
-    response::Response,
-};
+use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use serde::Serialize;
 use tiercert_application::abci::messages::RequestQuery;

@@ -1,10 +1,6 @@
 //! The routes from which other nodes read snapshots, results and ceremonies.
 
-use axum::{
-    Extension, Json,
-    extract::State,
-    response::Response,
-};
+use axum::{Extension, Json, extract::State, response::Response};
 use bytes::Bytes;
 use tiercert_application::abci::messages::RequestLoadSnapshotChunk;
 use tiercert_types::{

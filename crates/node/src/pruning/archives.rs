@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tiercert_client::{Endpoints, Options};
 use tiercert_config::NodeConfig;
@@ -10,6 +10,8 @@ use tiercert_types::{Hash, Height};
 
 /// One archive may be lost while a node prunes.
 const REQUIRED_ARCHIVE_COUNT: usize = 2;
+
+pub const NO_HEIGHTS: RangeInclusive<Height> = Height(1)..=Height::ZERO;
 
 /// Returns `None` if `config` lists no archive.
 pub fn connect_archives(config: &NodeConfig) -> Result<Option<Endpoints>> {
@@ -41,30 +43,60 @@ async fn query_archive(
     Ok((archived_height, status.archive_process_id))
 }
 
-/// Returns the height up to which two of `archives`, or the only one, hold every block.
-///
-/// A status covers only the damage that the daily scrub has found. So each archive reads `deleted_heights`, whose copy
-/// the caller is about to delete, from its disk.
+/// What the archives have answered.
+pub struct ArchiveHeights {
+    /// For each archive that has answered, ascending: the height up to which it holds every block.
+    heights: Vec<Height>,
+    listed_count: usize,
+    failures: Vec<String>,
+}
+
+impl ArchiveHeights {
+    /// A status covers only the damage that the daily scrub has found. So each archive reads `deleted_heights`, which
+    /// are about to lose a copy, from its disk.
+    pub async fn fetch(
+        archives: Option<&Endpoints>,
+        chain_id: &Hash,
+        deleted_heights: RangeInclusive<Height>,
+    ) -> Result<Self> {
+        let archives = archives.context("the configuration lists no `archives`")?;
+        let listed_count = archives.get_count();
+        let queries =
+            (0..listed_count).map(|index| query_archive((archives, index), chain_id, &deleted_heights));
+        let (mut heights, mut failures, mut process_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (index, answer) in join_all(queries).await.into_iter().enumerate() {
+            let url = archives.get_url(index);
+            match answer {
+                Ok((height, process_id)) if process_ids.insert(process_id) => heights.push(height),
+                Ok(_) => failures.push(format!("the archive {url}: it is the same node as an earlier URL")),
+                Err(error) => failures.push(format!("the archive {url}: {error:#}")),
+            }
+        }
+        heights.sort_unstable();
+        Ok(Self { heights, listed_count, failures })
+    }
+
+    /// Returns the height up to which two archives, or the only listed one, hold every block.
+    pub fn get_archived_height(&self) -> Result<Height> {
+        self.get_height_among(self.listed_count)
+    }
+
+    /// As [`Self::get_archived_height`], if only those that have answered were listed.
+    pub fn get_answered_height(&self) -> Result<Height> {
+        self.get_height_among(self.heights.len().max(1))
+    }
+
+    fn get_height_among(&self, count: usize) -> Result<Height> {
+        let height = self.heights.iter().nth_back(REQUIRED_ARCHIVE_COUNT.min(count) - 1);
+        height.copied().with_context(|| self.failures.join("; "))
+    }
+}
+
+/// See [`ArchiveHeights`].
 pub async fn find_archived_height(
     archives: Option<&Endpoints>,
     chain_id: &Hash,
     deleted_heights: RangeInclusive<Height>,
 ) -> Result<Height> {
-    let archives = archives.context("the configuration lists no `archives`")?;
-    let queries =
-        (0..archives.get_count()).map(|index| query_archive((archives, index), chain_id, &deleted_heights));
-    let (mut heights, mut failures, mut process_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for (index, answer) in join_all(queries).await.into_iter().enumerate() {
-        let url = archives.get_url(index);
-        match answer {
-            Ok((height, process_id)) if process_ids.insert(process_id) => heights.push(height),
-            Ok(_) => failures.push(format!("the archive {url}: it is the same node as an earlier URL")),
-            Err(error) => failures.push(format!("the archive {url}: {error:#}")),
-        }
-    }
-    heights.sort_unstable();
-    match heights.iter().nth_back(REQUIRED_ARCHIVE_COUNT.min(archives.get_count()) - 1) {
-        Some(&height) => Ok(height),
-        None => bail!("{}", failures.join("; ")),
-    }
+    ArchiveHeights::fetch(archives, chain_id, deleted_heights).await?.get_archived_height()
 }

@@ -4,7 +4,7 @@
 //! a validator may start on its directory, and `sync-state` of release 0.5.0 did both on validators. A file records that
 //! the gap is confirmed, so that a later outage of the archives stops no store vote.
 
-use std::path::Path;
+use std::{fs, io, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use tiercert_client::Endpoints;
@@ -13,7 +13,7 @@ use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Height};
 
 use super::{
-    archives::find_archived_height,
+    archives::{ArchiveHeights, NO_HEIGHTS, find_archived_height},
     checkpoints::{fetch_agreed_checkpoint, merge_checkpoints},
 };
 use crate::ceremony::{CeremonyFiles, read_epoch};
@@ -30,25 +30,37 @@ pub fn record_confirmed_gap(directory: &Path) -> Result<()> {
     if path.exists() { Ok(()) } else { Ok(replace_public_file(&path, &[])?) }
 }
 
+/// The skip that follows syncs the directory.
+pub fn forget_confirmed_gap(directory: &Path) -> Result<()> {
+    let path = directory.join(FILE_NAME);
+    match fs::remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
 /// Returns the first height that `archives` lack.
 pub async fn find_unarchived_height(archives: Option<&Endpoints>, genesis: &Genesis) -> Result<Height> {
-    let archived_height = find_archived_height(archives, &genesis.chain_id, Height(1)..=Height::ZERO).await?;
+    let archived_height = find_archived_height(archives, &genesis.chain_id, NO_HEIGHTS).await?;
     Ok(archived_height.min(Height::MAX - 1) + 1)
 }
 
-/// Fails unless the gap is confirmed, or `archives` confirm it now.
+/// Fails unless the gap is confirmed, or the `archives` that answer hold it. Returns whether they are enough to confirm it.
+///
+/// So the node votes while one of two archives is down, since the other has a copy of every block.
 pub async fn confirm_gap(
     genesis: &Genesis,
     reader: &Reader,
     files: &CeremonyFiles,
     archives: Option<&Endpoints>,
-) -> Result<()> {
+) -> Result<bool> {
     let (directory, earliest_height) = (&files.config.data_dir, reader.get_earliest_height());
     if is_gap_confirmed(directory, reader) {
-        return Ok(());
+        return Ok(true);
     }
     let check = async {
-        let unarchived_height = find_unarchived_height(archives, genesis).await?;
+        let archive_heights = ArchiveHeights::fetch(archives, &genesis.chain_id, NO_HEIGHTS).await?;
+        let unarchived_height = archive_heights.get_answered_height()?.min(earliest_height) + 1;
         ensure!(
             unarchived_height >= earliest_height,
             "the archives lack those from height {unarchived_height} on"
@@ -67,7 +79,7 @@ pub async fn confirm_gap(
                 info.epoch
             );
         }
-        anyhow::Ok(())
+        anyhow::Ok(archive_heights.get_archived_height().is_ok())
     };
     check.await.with_context(|| format!("this node has no blocks below height {earliest_height}"))
 }

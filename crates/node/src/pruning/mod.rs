@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use self::{
-    archives::find_archived_height,
+    archives::{NO_HEIGHTS, find_archived_height},
     ceremonies::CeremonyKeeper,
     gap::{confirm_gap, record_confirmed_gap},
     rules::{Limit, Rules},
@@ -134,7 +134,7 @@ async fn delete_or_restore_blocks(
         return Ok(());
     }
     let segment = segments.find_pruned_segment()?;
-    let heights = segment.as_ref().map_or(Height(1)..=Height::ZERO, |segment| segment.heights.clone());
+    let heights = segment.as_ref().map_or(NO_HEIGHTS, |segment| segment.heights.clone());
     let archived_height = find_archived_height(archives, &genesis.chain_id, heights).await?;
     if archived_height < pruned_height {
         segments.restore_heights(archived_height + 1, MAX_RESTORED_BYTES);
@@ -154,13 +154,14 @@ impl Pruner {
         let has_keys = files.vote_key.is_some();
         if has_keys || archives.is_some() {
             if !self.is_gap_confirmed {
-                confirm_gap(genesis, reader, files, archives)
+                self.is_gap_confirmed = confirm_gap(genesis, reader, files, archives)
                     .await
                     .map_err(describe_failure(PruningLimit::Archives))?;
-                self.is_gap_confirmed = true;
             }
             // A full disk must not stop the pruning. Without the file, the next start asks the archives again.
-            if let Err(error) = record_confirmed_gap(&files.config.data_dir) {
+            if self.is_gap_confirmed
+                && let Err(error) = record_confirmed_gap(&files.config.data_dir)
+            {
                 tracing::debug!("the next step repeats this: {error:#}");
             }
         }
@@ -176,14 +177,22 @@ impl Pruner {
         let read_slot =
             async |height| Ok(reader.read_finality(height)?.context("the block is not stored")?.header.slot);
         let earliest_height = reader.get_earliest_height();
-        let (height, limit) = Rules { genesis, reader, archives, has_keys, retain_blocks, saved_height }
-            .find_first_retained_height(
-                earliest_height..=earliest_height + MAX_STEP_HEIGHTS,
-                read_slot,
-                std::future::ready(ceremony_height),
-                self.find_application_height(),
-            )
-            .await;
+        let (height, limit) = Rules {
+            genesis,
+            reader,
+            archives,
+            has_keys,
+            retain_blocks,
+            saved_height,
+            first_copied_height: earliest_height,
+        }
+        .find_first_retained_height(
+            earliest_height..=earliest_height + MAX_STEP_HEIGHTS,
+            read_slot,
+            std::future::ready(ceremony_height),
+            self.find_application_height(),
+        )
+        .await;
         reader.prune_below(height).expect("the directory is no archive");
         limit.map_or(deletion.map_err(describe_failure(PruningLimit::Archives)), Err)
     }

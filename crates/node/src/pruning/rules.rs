@@ -11,7 +11,10 @@ use tiercert_client::Endpoints;
 use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Height, Slot};
 
-use super::{archives::find_archived_height, index_horizon::limit_to_index_horizon};
+use super::{
+    archives::{NO_HEIGHTS, find_archived_height},
+    index_horizon::limit_to_index_horizon,
+};
 
 /// A node keeps this fraction more than `retain_blocks`, so that a follower without `archives` finds that many blocks.
 pub const SLACK_DIVISOR: u64 = 8;
@@ -31,6 +34,9 @@ pub struct Rules<'a> {
     pub has_keys: bool,
     pub retain_blocks: Option<u64>,
     pub saved_height: Height,
+    /// From this height on, the blocks that the node deletes or skips have copies outside the archives, which may be the
+    /// only intact ones.
+    pub first_copied_height: Height,
 }
 
 impl Rules<'_> {
@@ -58,7 +64,7 @@ impl Rules<'_> {
             .into_iter()
             .fold(retention_height, |height, bound| height.min(*bound.as_ref().unwrap_or(&min_height)));
         let bounds = [
-            (PruningLimit::Archives, self.find_unarchived_height(max_height).await),
+            (PruningLimit::Archives, self.find_unarchived_height(min_height, max_height).await),
             (PruningLimit::Ceremony, ceremony_height),
             (PruningLimit::Application, application_height),
         ];
@@ -90,12 +96,12 @@ impl Rules<'_> {
     }
 
     /// The other rules keep the blocks from `max_height` on.
-    async fn find_unarchived_height(&self, max_height: Height) -> Result<Height> {
+    async fn find_unarchived_height(&self, min_height: Height, max_height: Height) -> Result<Height> {
         if self.is_exempt_from_archives() {
             return Ok(Height::MAX);
         }
-        let deleted_heights = self.reader.get_earliest_height()
-            ..=self.reader.get_tip_height().min(max_height.saturating_sub(1));
+        let deleted_heights =
+            if max_height > min_height { self.first_copied_height..=max_height - 1 } else { NO_HEIGHTS };
         Ok(find_archived_height(self.archives, &self.genesis.chain_id, deleted_heights)
             .await?
             .min(Height::MAX - 1)

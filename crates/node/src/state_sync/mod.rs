@@ -13,17 +13,20 @@ use tiercert_api::PruningLimit;
 use tiercert_client::{Client, Options};
 use tiercert_config::{NodeSetup, check_directory_owner, load_node};
 use tiercert_dkg::Checkpoint;
-use tiercert_types::{Epoch, Genesis, Header, Height, Level, TransactionIndex};
+use tiercert_types::{Epoch, Genesis, Header, Height, Level, Status, TransactionIndex};
 use tokio::runtime::Builder;
 
-use self::{blocks::BlockCopier, snapshots::restore_application};
+use self::{
+    blocks::BlockCopier,
+    snapshots::{ApplicationState, restore_application},
+};
 use crate::{
     ceremony::CeremonyFiles,
     pruning::{
         archives::connect_archives,
         ceremonies::CeremonyKeeper,
         checkpoints::fetch_agreed_checkpoint,
-        gap::{find_unarchived_height, is_gap_confirmed, record_confirmed_gap},
+        gap::{find_unarchived_height, forget_confirmed_gap, is_gap_confirmed, record_confirmed_gap},
         rules::{Limit, Rules, SLACK_DIVISOR},
     },
     store::{Store, open_store},
@@ -53,15 +56,14 @@ pub fn sync_state(config_path: &Path, urls: &[String]) -> Result<SyncSummary> {
 }
 
 /// Returns the highest saved block that an endpoint proves, and a client that tries the highest endpoints first. The
-/// others would make each request wait. A halted chain has such a block too. The height is the lowest that any claims to have.
-async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Client, Height)> {
+/// others would make each request wait. A halted chain has such a block too.
+async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Client, Vec<Status>)> {
     let endpoints = client.get_endpoints();
     let statuses =
         futures::future::join_all((0..urls.len()).map(|index| endpoints.get_endpoint_status(index))).await;
     if statuses.iter().all(Result::is_err) {
         endpoints.get_status().await?;
     }
-    let lowest_height = statuses.iter().flatten().map(|status| Height(status.earliest_height)).min();
     let heights = statuses.iter().map(|status| status.as_ref().map_or(0, |status| status.saved_height));
     let mut sources = Vec::from_iter(heights.zip(urls));
     sources.sort_by_key(|&(height, _)| Reverse(height));
@@ -69,7 +71,7 @@ async fn find_saved_tip(client: &Client, urls: &[String]) -> Result<(Header, Cli
     let mut error = anyhow::anyhow!("no endpoint has a saved block");
     for (height, _) in sources.into_iter().filter(|&(height, _)| height > 0) {
         match client.get_finality(height, Level::Saved).await {
-            Ok(served) => return Ok((served.value.header, client, lowest_height.unwrap_or_default())),
+            Ok(served) => return Ok((served.value.header, client, statuses.into_iter().flatten().collect())),
             Err(cause) => error = cause.into(),
         }
     }
@@ -84,12 +86,12 @@ async fn run_sync(
     urls: &[String],
 ) -> Result<SyncSummary> {
     let (Store { writer, reader, .. }, config) = (store, &files.config);
-    let execution = match config.application.as_ref().filter(|_| !reader.is_archive()) {
+    let state = match config.application.as_ref().filter(|_| !reader.is_archive()) {
         Some(application) => restore_application(&application.load_options(&genesis)?, client).await?,
         None => None,
     };
     // The tip is read after the slow restoration, since the endpoints prune meanwhile.
-    let (tip, client, lowest_height) = &find_saved_tip(client, urls).await?;
+    let (tip, client, statuses) = &find_saved_tip(client, urls).await?;
     let (endpoints, saved_height) = (client.get_endpoints(), tip.get_height());
     let mut copier = BlockCopier::prepare(&genesis, endpoints, writer, &reader, saved_height).await?;
     let (info, epoch_first_height) = copier.get_tip_epoch();
@@ -130,7 +132,7 @@ async fn run_sync(
     }
 
     // Only its parent shows that a block is the first with its `app_height`.
-    let parent_height = execution.as_ref().map_or(0, |execution| execution.height - 1);
+    let parent_height = state.as_ref().map_or(0, |state| state.execution.height - 1);
     let application_height =
         config.application.as_ref().map_or(Height::MAX, |_| Height(parent_height.max(1)));
     ensure!(
@@ -139,7 +141,13 @@ async fn run_sync(
          pruned here. Delete its state, and name an endpoint with a newer snapshot",
         reader.get_earliest_height()
     );
+    let rollback_height = state.as_ref().map_or(Height::MAX, |state| Height(state.rollback_height - 1));
 
+    // If only archives answer, the other nodes may have every block.
+    let other_heights = statuses.iter().filter(|status| !status.archive).map(|status| status.earliest_height);
+    let own_height = (reader.get_tip_height() > Height::ZERO).then(|| reader.get_earliest_height());
+    let first_copied_height =
+        Height(other_heights.min().unwrap_or(1).max(1)).min(own_height.unwrap_or(Height::MAX));
     let mut rules = Rules {
         genesis: &genesis,
         reader: &reader,
@@ -147,10 +155,13 @@ async fn run_sync(
         has_keys,
         retain_blocks: info.retain_blocks,
         saved_height,
+        first_copied_height,
     };
     if rules.is_exempt_from_archives() {
+        forget_confirmed_gap(&config.data_dir)?;
+        let lowest_height = Height(statuses.iter().map(|status| status.earliest_height).min().unwrap_or(1));
         rules.retain_blocks =
-            info.retain_blocks.map(|count| limit_to_offered(count, *lowest_height, saved_height));
+            info.retain_blocks.map(|count| limit_to_offered(count, lowest_height, saved_height));
     }
     let fetch_slot = async |height: Height| {
         anyhow::Ok(client.get_finality(height.0, Level::Full).await?.value.header.slot)
@@ -159,7 +170,8 @@ async fn run_sync(
     let guess_slot = async |height| Ok(fetch_slot(height).await.unwrap_or(0));
     let next_height = reader.get_tip_height() + 1;
     let [ceremony_bound, application_bound] =
-        [checkpoint.next_height, application_height].map(|height| std::future::ready(Ok(height)));
+        [checkpoint.next_height, application_height.min(rollback_height)]
+            .map(|height| std::future::ready(Ok(height)));
     let (first_height, limit) = rules
         .find_first_retained_height(next_height..=saved_height, guess_slot, ceremony_bound, application_bound)
         .await;
@@ -188,7 +200,7 @@ async fn run_sync(
         epoch: reader.get_epoch(),
         earliest_height: reader.get_earliest_height(),
         height: reader.get_tip_height(),
-        app_height: execution.map(|execution| execution.app_height),
+        app_height: state.map(|ApplicationState { execution, .. }| execution.app_height),
     })
 }
 
@@ -207,7 +219,7 @@ fn describe_limit(limit: Limit, first_height: Height, checkpoint_error: Option<&
     let cause = match (limit.cause, limit.kind, checkpoint_error) {
         (Some(cause), ..) => format!("{cause:#}"),
         (_, PruningLimit::Archives, _) => "the archives lack them".into(),
-        (_, PruningLimit::Application, _) => "the application has no later snapshot".into(),
+        (_, PruningLimit::Application, _) => "the application's snapshots need them".into(),
         (_, PruningLimit::Ceremony, Some(error)) => {
             format!("there is no checkpoint of their epoch: {error:#}")
         }

@@ -20,8 +20,14 @@ const RETRY_PERIOD: Duration = Duration::from_secs(20);
 /// A snapshot, and the index of an endpoint that offers it.
 type Candidate = (SnapshotInfo, usize);
 
+pub struct ApplicationState {
+    pub execution: ExecutionProof,
+    /// The block of the application's oldest snapshot, to which it may roll back, or else that of `execution`.
+    pub rollback_height: u64,
+}
+
 /// Returns the certified state that the application then has, or `None` if it has received no chunk.
-pub async fn restore_application(options: &Options, client: &Client) -> Result<Option<ExecutionProof>> {
+pub async fn restore_application(options: &Options, client: &Client) -> Result<Option<ApplicationState>> {
     let mut restorer = Restorer::connect(options).await?;
     let (app_height, app_hash) = restorer.get_state().await?;
     if app_height > 0 {
@@ -33,7 +39,17 @@ pub async fn restore_application(options: &Options, client: &Client) -> Result<O
             execution.value.app_hash == app_hash,
             "the application differs from the certified app_height {app_height}. {advice}"
         );
-        return Ok(Some(execution.value));
+        let mut rollback_height = execution.value.height;
+        for snapshot_height in
+            restorer.list_snapshot_heights().await?.into_iter().filter(|&height| height < app_height)
+        {
+            // If no source proves it, none has its blocks.
+            if let Ok(proof) = client.get_execution(snapshot_height, Level::Saved).await {
+                rollback_height = proof.value.height;
+                break;
+            }
+        }
+        return Ok(Some(ApplicationState { execution: execution.value, rollback_height }));
     }
     let (endpoints, mut rejected, mut last_failure) = (client.get_endpoints(), Vec::new(), None);
     for chunk_timeout in CHUNK_TIMEOUTS {
@@ -66,7 +82,7 @@ pub async fn restore_application(options: &Options, client: &Client) -> Result<O
             let Err(error) =
                 restorer.restore_snapshot(snapshot, &execution.app_hash, source, fetch_chunk).await
             else {
-                return Ok(Some(execution));
+                return Ok(Some(ApplicationState { rollback_height: execution.height, execution }));
             };
             tracing::warn!("{description}: {error}");
             match error {

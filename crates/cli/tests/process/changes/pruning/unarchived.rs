@@ -8,7 +8,7 @@ use tiercert_types::{Epoch, Hash, Height};
 
 use super::{ARCHIVE, CLOCK_FAULT, Chain, VALIDATORS, fetch_bytes, get_lagging_time_ms, serve_false_answers};
 use crate::changes::list_files;
-use crate::support::{send_request, wait_for, wait_for_status};
+use crate::support::{fetch_json, send_request, wait_for, wait_for_status};
 
 const FOLLOWER: usize = 5;
 const OPTIONS: &str = "--block-interval-ms 50 --retain-blocks 5";
@@ -80,6 +80,9 @@ fn validator_neither_skips_nor_votes_without_blocks_that_no_archive_holds() {
 
     // A follower without keys skips those blocks, as a validator of release 0.5.0 did. A validator takes its directory.
     chain.initialize_node(FOLLOWER, &format!("--upstream {}", chain.get_url(0)));
+    // A run with `archives` that fails before its first block leaves this file.
+    fs::create_dir_all(chain.get_path(FOLLOWER, "data")).unwrap();
+    fs::write(chain.get_path(FOLLOWER, "data/gap.confirmed"), "").unwrap();
     let summary = chain.sync_state(FOLLOWER, 0);
     assert!(summary["earliest_height"].as_u64() > Some(archived_height + 1), "{summary}");
     // Without `archives`, a repetition continues the copy, however far the chain has grown.
@@ -137,8 +140,8 @@ fn false_checkpoint_is_not_stored_and_a_stored_one_costs_no_share() {
     chain.assert_share_is_used(3);
 }
 
-#[test]
-fn nodes_keep_a_block_whose_damage_the_archive_has_not_noticed() {
+/// Returns a chain whose validators have not pruned, and a height that is damaged in its running archive, unnoticed.
+fn damage_archive() -> (Chain, u64) {
     let (mut chain, payload) = (Chain::new(), b"a payment that only the archive will keep");
     chain.start_in_past(OPTIONS, None);
     // The scrub of the archive's start ends meanwhile.
@@ -149,10 +152,9 @@ fn nodes_keep_a_block_whose_damage_the_archive_has_not_noticed() {
     let proof =
         wait_for("a proof", || Some(send_request(&url, Some(&payment))).filter(|(code, _)| *code == 200)).1;
     let height = proof["finality"]["header"]["height"].as_u64().unwrap();
-    for node in VALIDATORS {
-        chain.wait_for_checkpoint(node, height + 20);
-        chain.list_archive(node, ARCHIVE);
-    }
+    // The first block of an epoch needs no checkpoint, so the blocks before it can be pruned at once.
+    chain.change_members(&VALIDATORS, "");
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.epoch == 1);
     for entry in fs::read_dir(chain.get_path(ARCHIVE, "data")).unwrap() {
         let path = entry.unwrap().path();
         let bytes = fs::read(&path).unwrap_or_default();
@@ -160,9 +162,70 @@ fn nodes_keep_a_block_whose_damage_the_archive_has_not_noticed() {
             fs::File::options().write(true).open(&path).unwrap().write_all_at(b"b", offset as u64).unwrap();
         }
     }
+    (chain, height)
+}
+
+#[test]
+fn nodes_keep_a_block_whose_damage_the_archive_has_not_noticed() {
+    let (mut chain, height) = damage_archive();
+    VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
     chain.correct_clocks(&VALIDATORS);
     VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, height + 1));
     wait_for("the repair", || fetch_bytes(&format!("{}/v1/blocks/{height}", chain.get_url(ARCHIVE))));
+}
+
+#[test]
+fn sync_state_copies_a_block_whose_damage_the_archive_has_not_noticed() {
+    let (mut chain, height) = damage_archive();
+    chain.correct_clocks(&VALIDATORS);
+    let next_height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height + 10;
+    wait_for_status(&chain.get_url(0), |status| status.saved_height > next_height);
+    chain.erase_data(3);
+    chain.list_archive(3, ARCHIVE);
+    assert_eq!(chain.sync_state(3, 0)["earliest_height"], height);
+}
+
+/// Release 0.5.0 has not created `gap.confirmed`.
+#[test]
+fn unconfirmed_gap_permits_store_votes_while_one_of_two_archives_is_down() {
+    let mut chain = Chain::new();
+    chain.start_in_past(OPTIONS, None);
+    chain.change_members(&VALIDATORS, "");
+    chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height + 10;
+    wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > height);
+    chain.erase_data(3);
+    chain.list_archive(3, ARCHIVE);
+    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() > Some(1));
+    let path = chain.get_path(3, "data/gap.confirmed");
+    fs::remove_file(&path).unwrap();
+    chain.edit_file(3, "config.toml", |text| text.replacen('[', &format!("[{:?}, ", chain.get_url(7)), 1));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_metric(3, "tiercert_damaged_files", 0.0);
+    assert!(!path.exists());
+}
+
+#[test]
+fn sync_state_keeps_the_blocks_of_the_oldest_snapshot_of_a_kept_application() {
+    let mut chain = Chain::new();
+    chain.start_ledger_in_past();
+    wait_for_status(&chain.get_url(3), |status| {
+        status.application.as_ref().unwrap().certified_app_height > 65
+    });
+    chain.change_members(&VALIDATORS, "");
+    chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    chain.wait_for_new_results(0, [3, ARCHIVE]);
+    let snapshots = fetch_json(&format!("{}/v1/snapshots", chain.get_url(3)));
+    chain.erase_data(3);
+    chain.list_archive(3, ARCHIVE);
+    // The application may have replaced the oldest one since.
+    let app_height = snapshots[1]["app_height"].as_u64().unwrap();
+    let execution = fetch_json(&format!("{}/v1/executions/{app_height}", chain.get_url(ARCHIVE)));
+    let summary = chain.sync_state(3, 0);
+    assert!(
+        (2..execution["height"].as_u64().unwrap()).contains(&summary["earliest_height"].as_u64().unwrap()),
+        "{summary}"
+    );
 }
 
 #[test]
