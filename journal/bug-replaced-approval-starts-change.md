@@ -10,6 +10,8 @@ A command that replaces an approval succeeds only once the new one is final. It 
 **Rejected on paper.** The suggested fix, a higher sequence number alone. A chunk that has left the node cannot be recalled, so after a halt the old approvals can reach a block first, and one more approval starts the change.
 Waiting for every approval: an operator could then not approve during a halt.
 
+**A second case,** from another independent test by a model. A validator with an empty disk and no peer knew of no earlier approval, and confirmed one with a used sequence number. The command now also waits while the vote log is not confirmed.
+
 **Tests.** `replacing_approval_succeeds_only_once_it_is_final`.
 
 **Cost.** A replacing command takes a few blocks longer. In a halt it fails after 32 block intervals, within 10 to 100 s, and the node goes on publishing. A first approval is confirmed at once, as before.

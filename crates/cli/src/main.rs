@@ -20,9 +20,10 @@ mod stdio;
 mod sync_state;
 mod vote_log;
 
-use std::{path::Path, process::ExitCode};
+use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tiercert_config::{switch_to_directory_owner, switch_to_node_owner};
 use tracing::level_filters::LevelFilter;
 
 /// A BFT validator cluster whose blocks get a preliminary, a full and a saved certificate.
@@ -77,29 +78,33 @@ fn main() -> ExitCode {
 }
 
 impl Command {
-    /// Returns the directory with the keys and the configuration of the node whose files the command writes.
-    fn find_node_directory(&self) -> Option<&Path> {
+    /// Root must not write in a node's directories with more rights than their owner has.
+    fn switch_to_owner(&self) -> tiercert_config::Result<()> {
         match self {
             Self::Keygen(setup::KeygenArguments { dir, .. })
             | Self::Dkg(dkg::DkgArguments { dir, .. })
-            | Self::Init(setup::InitArguments { dir, .. }) => Some(dir),
+            | Self::Init(setup::InitArguments { dir, .. }) => switch_to_directory_owner(dir),
+            Self::SetAddress(setup::SetAddressArguments { config, .. }) => {
+                switch_to_node_owner(config, false)
+            }
             Self::Node(node::NodeArguments { config })
-            | Self::SetAddress(setup::SetAddressArguments { config, .. })
             | Self::SyncState(sync_state::SyncStateArguments { config, .. })
             | Self::MarkRestored(vote_log::MarkRestoredArguments { config })
-            | Self::MarkCurrent(vote_log::MarkCurrentArguments { config, .. }) => config.parent(),
+            | Self::MarkCurrent(vote_log::MarkCurrentArguments { config, .. }) => {
+                switch_to_node_owner(config, true)
+            }
             Self::Devnet(_)
             | Self::Drain(_)
             | Self::Genesis(_)
             | Self::Calibrate(_)
             | Self::Bench(_)
-            | Self::Client(_) => None,
+            | Self::Client(_) => Ok(()),
         }
     }
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    command.find_node_directory().map_or(Ok(()), tiercert_config::switch_to_directory_owner)?;
+    command.switch_to_owner()?;
     match command {
         Command::Devnet(arguments) => devnet::run_devnet(arguments),
         Command::Node(arguments) => node::run_node(arguments),

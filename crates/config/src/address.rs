@@ -85,12 +85,20 @@ impl MovedAddresses {
         });
     }
 
-    /// Returns the address at which `member` listens. A correction also replaces every address of an earlier epoch.
-    pub fn get_address<'a>(&'a self, member: &'a Member) -> &'a str {
+    /// A correction also replaces every address of an earlier epoch.
+    fn find_entry(&self, member: &Member) -> Option<&MovedAddress> {
         let mut entries = self.entries.iter().filter(|entry| entry.transport_key == member.transport_key);
-        entries
-            .rfind(|entry| entry.listed_address == member.address || entry.epoch > Some(self.epoch))
-            .map_or(&member.address, |entry| &entry.address)
+        entries.rfind(|entry| entry.listed_address == member.address || entry.epoch > Some(self.epoch))
+    }
+
+    /// Returns the address at which `member` listens.
+    pub fn get_address<'a>(&'a self, member: &'a Member) -> &'a str {
+        self.find_entry(member).map_or(&member.address, |entry| &entry.address)
+    }
+
+    /// Whether a correction of the address of `member` may be older than the present roster.
+    pub fn is_of_earlier_epoch(&self, member: &Member) -> bool {
+        self.find_entry(member).is_some_and(|entry| entry.epoch < Some(self.epoch))
     }
 
     /// A pending change may list an address that an earlier command in this epoch has replaced, so its entry stays.

@@ -157,6 +157,11 @@ pub(crate) fn replace_file_like(path: &Path, content: &[u8], mode: u32, template
     write_file(path, content, (mode, template), |file| file.persist(path))
 }
 
+/// Returns a descriptor of the directory entry itself, which may be a symbolic link. It can neither read nor write.
+pub(crate) fn open_entry(path: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
 /// A rename over a symbolic link would replace the link, and leave its target unchanged. The owner of a link chooses that
 /// target, so only the links of root and of this process's user are followed.
 fn resolve_link(path: &Path) -> io::Result<PathBuf> {
@@ -166,11 +171,10 @@ fn resolve_link(path: &Path) -> io::Result<PathBuf> {
     let mut path = path.to_owned();
     for _ in 0..MAX_LINK_COUNT {
         // The descriptor makes the owner and the target those of one link.
-        let entry =
-            match rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) {
-                Err(Errno::NOENT) => return Ok(path),
-                result => File::from(result?),
-            };
+        let entry = match open_entry(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(path),
+            result => result?,
+        };
         let metadata = entry.metadata()?;
         if !metadata.is_symlink() {
             return Ok(path);

@@ -13,7 +13,7 @@ use rustix::{
     },
 };
 
-use crate::{Error, Result};
+use crate::{Error, NodeConfig, Result, file::list_paths};
 
 /// Replaces the group root, which may write more than the owner can.
 const NOBODY_GROUP_ID: u32 = 65_534;
@@ -34,6 +34,24 @@ pub fn switch_to_directory_owner(directory: &Path) -> Result<()> {
     switch_user(Uid::from_raw(user_id), Gid::from_raw(group_id)).map_err(|cause| {
         Error::reject_file(directory, format!("cannot switch to its owner, user {user_id}: {cause}"))
     })
+}
+
+/// As [`switch_to_directory_owner`], for the directory of `config_path`. If that is root's, a command that `writes_data`
+/// becomes the owner of the data directory. Root keeps a node whose configuration and log are its own: no other user
+/// can create such files, so none has run that node.
+pub fn switch_to_node_owner(config_path: &Path, writes_data: bool) -> Result<()> {
+    let is_file_of_root =
+        |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_file() && metadata.uid() == 0);
+    // The command reports an invalid configuration, and must be the first to read a pipe.
+    let config =
+        (geteuid().is_root() && config_path.is_file()).then(|| NodeConfig::read(config_path).ok()).flatten();
+    let log_paths =
+        config.iter().flat_map(|config| list_paths(&config.data_dir, |name| name.ends_with(".log")));
+    if is_file_of_root(config_path) && log_paths.flatten().any(|path| is_file_of_root(&path)) {
+        return Ok(());
+    }
+    config_path.parent().map_or(Ok(()), switch_to_directory_owner)?;
+    config.filter(|_| writes_data).map_or(Ok(()), |config| switch_to_directory_owner(&config.data_dir))
 }
 
 fn switch_user(user_id: Uid, group_id: Gid) -> io::Result<()> {

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
+    fs::{self, File},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -11,11 +14,25 @@ use tiercert_types::PublicKey;
 
 use crate::{
     NodeConfig, Result, erase_file,
-    file::list_paths,
+    file::{list_paths, open_entry},
     keys::{ShareFile, read_transport_secret, read_vote_secret},
     leftovers::{erase_leftovers, try_all},
     read_json, replace_json,
 };
+
+/// The directory entries from which a node has read its keys. They follow a rename, and give no access to the content.
+#[derive(Clone, Default)]
+pub struct KeyHandles {
+    vote_key: Option<Arc<File>>,
+    share_key: Option<Arc<File>>,
+}
+
+impl KeyHandles {
+    fn open(config: &NodeConfig) -> Self {
+        let open_entry = |path: &Option<PathBuf>| open_entry(path.as_ref()?).ok().map(Arc::new);
+        Self { vote_key: open_entry(&config.vote_key), share_key: open_entry(&config.share_key) }
+    }
+}
 
 /// The secrets with which a node votes and takes part in a change.
 #[derive(Clone)]
@@ -25,6 +42,7 @@ pub struct CeremonyKeys {
     pub dealt_share: Option<ShareSecret>,
     /// The shares from ceremonies that the process has used last, the latest first. Each outlasts damage to its file.
     pub derived_shares: Vec<ShareSecret>,
+    pub handles: KeyHandles,
 }
 
 pub struct NodeKeys {
@@ -62,7 +80,12 @@ impl NodeKeys {
                 let dealt_share = share_file.map(|file| file.share_secret);
                 (
                     vote_secret.get_public_key(),
-                    Some(CeremonyKeys { vote_secret, dealt_share, derived_shares: Vec::new() }),
+                    Some(CeremonyKeys {
+                        vote_secret,
+                        dealt_share,
+                        derived_shares: Vec::new(),
+                        handles: KeyHandles::open(config),
+                    }),
                 )
             }
             Err(_) if record_path.exists() => (read_json::<ErasureRecord>(&record_path)?.vote_key, None),
@@ -75,18 +98,40 @@ impl NodeKeys {
 /// Erases every file with the vote key or a share, also if an earlier one fails. It can be repeated.
 ///
 /// The transport key stays: it signs nothing that a certificate needs, and the node still serves its peers with it.
-pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey) -> Result<()> {
+pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey, handles: &KeyHandles) -> Result<()> {
     let vote_path = config.vote_key.as_deref().expect("only a node with keys erases them");
-    let record_path = get_record_path(vote_path);
-    if read_json(&record_path).ok() != Some(ErasureRecord { vote_key }) {
-        replace_json(&record_path, &ErasureRecord { vote_key })?;
+    let vote_paths = locate_key(vote_path, handles.vote_key.as_deref(), |path| {
+        run_and_erase_stack(|| Ok(read_vote_secret(path)?.get_public_key() == vote_key))
+    });
+    let share_paths = config.share_key.iter().flat_map(|path| {
+        locate_key(path, handles.share_key.as_deref(), |path| {
+            let is_own =
+                |file: ShareFile| (file.chain_id, Some(file.index)) == (config.chain_id, config.index);
+            run_and_erase_stack(|| ShareFile::read(path).map(is_own))
+        })
+    });
+    for path in vote_paths.iter().filter(|path| path.exists()) {
+        replace_json(&get_record_path(path), &ErasureRecord { vote_key })?;
     }
-    let key_paths = config.share_key.as_deref().into_iter().chain([vote_path]);
+    let key_paths = Vec::from_iter(share_paths.chain(vote_paths));
     // A command writes its temporary file beside the target of a link.
-    let targets = Vec::from_iter(key_paths.clone().filter_map(|path| path.canonicalize().ok()));
-    let directories = key_paths.clone().chain(targets.iter().map(PathBuf::as_path)).filter_map(Path::parent);
+    let targets = Vec::from_iter(key_paths.iter().filter_map(|path| path.canonicalize().ok()));
+    let directories = key_paths.iter().chain(&targets).filter_map(|path| path.parent());
     let sealed_paths = list_paths(&config.data_dir, |name| name.ends_with(".share"));
     try_all(BTreeSet::from_iter(directories), erase_leftovers)
         .and(sealed_paths.and_then(|paths| try_all(paths, |path| erase_file(&path))))
-        .and(try_all(key_paths, erase_file))
+        .and(try_all(&key_paths, |path| erase_file(path)))
+}
+
+/// Returns the present path of `handle`, and `configured_path` unless that may now hold another key. An operator can
+/// rename the directory of a running validator, and give its path to the joiner that replaces it.
+fn locate_key(
+    configured_path: &Path,
+    handle: Option<&File>,
+    is_own: impl Fn(&Path) -> Result<bool>,
+) -> Vec<PathBuf> {
+    let read_path = |file: &File| fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
+    let handle_path = handle.and_then(read_path).filter(|path| path.exists() && is_own(path).unwrap_or(true));
+    let is_configured_own = is_own(configured_path).unwrap_or(handle_path.is_none());
+    handle_path.into_iter().chain(is_configured_own.then(|| configured_path.to_owned())).collect()
 }

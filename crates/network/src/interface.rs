@@ -29,7 +29,7 @@ pub struct PeerInfo {
     pub name: String,
     /// `host:port` of the peer's listener.
     pub address: String,
-    /// Dialled in turn with `address`, until that has answered once.
+    /// Dialled in turn with `address`, while neither answers.
     pub fallback_address: Option<String>,
     pub region: String,
 }

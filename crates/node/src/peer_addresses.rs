@@ -60,13 +60,14 @@ impl PeerAddresses {
         Vec::from_iter(peers.map(|((peer, member), index)| {
             let translate_address = |address: &str| self.development.translate_address(address, index);
             let address = self.moved.get_address(member);
-            // The operator's own correction has no fallback.
-            let history = self.histories.get(&peer.id).filter(|_| address == member.address);
+            // A later roster that lists the corrected address may predate the correction, or mean a move back.
+            let fallback_address = match address == member.address {
+                true => self.histories.get(&peer.id).and_then(|history| history.previous_address.as_deref()),
+                false => self.moved.is_of_earlier_epoch(member).then_some(member.address.as_str()),
+            };
             PeerInfo {
                 address: translate_address(address),
-                fallback_address: history
-                    .and_then(|history| history.previous_address.as_deref())
-                    .map(translate_address),
+                fallback_address: fallback_address.map(translate_address),
                 ..peer
             }
         }))

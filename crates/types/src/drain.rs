@@ -47,7 +47,9 @@ pub enum DrainError {
          replace the change"
     )]
     AttestedFollower,
-    #[error("the node has not evaluated the changes in its stored blocks yet: repeat the command")]
+    #[error(
+        "the node has evaluated no recent block since its start, so a running change may have its attestation: let it catch up, and repair what its log names"
+    )]
     CeremonyReplay,
     #[error(
         "the follower is not ready, so it cannot show that its clients' transactions are saved and that no epoch lists it"

@@ -78,6 +78,20 @@ fn root_writes_in_the_directory_of_the_service_with_its_rights() {
 }
 
 #[test]
+fn root_runs_a_node_as_the_owner_of_its_data_directory_unless_the_log_is_its_own() {
+    let Some(workspace) = create_workspace() else { return };
+    workspace.run(&format!("{INIT_ARGUMENTS} --data-dir data"));
+    lchown(workspace.get_path("0"), Some(SERVICE_USER), None).unwrap();
+    workspace.run("set-address --config 0/config.toml --index 1 --address new:1");
+    assert_eq!(workspace.get_path("0/genesis.json").metadata().unwrap().uid(), 0);
+
+    lchown(workspace.get_path("0"), Some(0), None).unwrap();
+    give_to_service(&workspace, "data");
+    plant_link(&workspace, "data/heights.index");
+    assert_refused(&workspace, "node --config 0/config.toml", "Permission denied");
+}
+
+#[test]
 fn root_follows_no_link_of_the_service_outside_its_key_directory() {
     let Some(workspace) = create_workspace() else { return };
     plant_link(&workspace, "0/roster-entry.toml");

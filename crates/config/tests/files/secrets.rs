@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use tiercert_config::{NodeConfig, NodeKeys, erase_keys, initialize_validator, read_roster};
+use tiercert_config::{KeyHandles, NodeConfig, NodeKeys, erase_keys, initialize_validator, read_roster};
 
 use crate::{Ceremony, edit_text};
 
@@ -29,7 +29,9 @@ fn erasure_covers_leftover_copies_and_goes_on_after_a_failure() {
     // Neither a write nor `unlink` works on a directory, as on a read-only mount.
     fs::remove_file(get_path("share.key")).unwrap();
     fs::create_dir(get_path("share.key")).unwrap();
-    assert!(erase_keys(&config, vote_key).unwrap_err().to_string().contains("share.key"));
+    assert!(
+        erase_keys(&config, vote_key, &KeyHandles::default()).unwrap_err().to_string().contains("share.key")
+    );
     fs::remove_dir(get_path("share.key")).unwrap();
     let expected_names = [
         ".tmpPublic",
@@ -43,7 +45,25 @@ fn erasure_covers_leftover_copies_and_goes_on_after_a_failure() {
     ];
     assert_eq!(list_names(&ceremony, "0"), expected_names);
     assert!(!get_path("data/ceremony-1.share").exists());
-    erase_keys(&config, vote_key).unwrap();
+    erase_keys(&config, vote_key, &KeyHandles::default()).unwrap();
+}
+
+#[test]
+fn erasure_follows_a_renamed_directory_and_spares_the_keys_that_now_have_its_path() {
+    let ceremony = Ceremony::new();
+    let config = initialize_validator(&ceremony.get_init_options(0)).unwrap().config;
+    initialize_validator(&ceremony.get_init_options(1)).unwrap();
+    let (keys, other_names) = (NodeKeys::read(&config).unwrap().unwrap(), list_names(&ceremony, "1"));
+    for (source, target) in [("0", "old"), ("1", "0")] {
+        fs::rename(ceremony.get_path(source), ceremony.get_path(target)).unwrap();
+    }
+    erase_keys(&config, keys.vote_key, &keys.secrets.unwrap().handles).unwrap();
+    assert_eq!(list_names(&ceremony, "0"), other_names);
+    let names = list_names(&ceremony, "old");
+    assert_eq!(
+        Vec::from_iter(names.iter().filter(|name| name.contains(".key"))),
+        ["transport.key", "vote.key.erased"]
+    );
 }
 
 #[test]

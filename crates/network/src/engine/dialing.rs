@@ -60,8 +60,7 @@ impl Engine {
         self.peers[peer].attempts.clone().into_iter().for_each(|id| self.remove_connection(id, None));
         let state = &mut self.peers[peer];
         state.addresses.clear();
-        (state.uses_fallback_address, state.is_dial_unanswered, state.is_address_confirmed) =
-            (false, false, false);
+        (state.uses_fallback_address, state.is_dial_unanswered) = (false, false);
         state.last_address = state.info.address.parse().ok();
         (state.resolving_since, state.last_dial_at) = (None, None);
         (state.dial_failure, state.listed_instance_id) = (None, None);
@@ -134,7 +133,6 @@ impl Engine {
             && state.resolving_since.is_some_and(|time| time.elapsed() < self.timeouts.handshake);
         let is_unanswered = std::mem::replace(&mut state.is_dial_unanswered, true) && !is_resolving;
         let uses_fallback_address = state.info.fallback_address.is_some()
-            && !state.is_address_confirmed
             && !is_connected
             && state.uses_fallback_address != is_unanswered;
         if std::mem::replace(&mut state.uses_fallback_address, uses_fallback_address) != uses_fallback_address
@@ -148,10 +146,9 @@ impl Engine {
     pub(super) fn record_answered_dial(&mut self, peer: PeerSlot) {
         let state = &mut self.peers[peer];
         state.is_dial_unanswered = false;
-        state.is_address_confirmed |= !state.uses_fallback_address;
         if state.uses_fallback_address && self.warnings.acquire_permit(Warning::PreviousAddress) {
             tracing::warn!(
-                "{} answers only at its previous address {}: move it to {}, or correct the roster",
+                "{} answers at its previous address {}, and did not at {}: if that persists, move it or run `set-address`",
                 state.info.name,
                 state.get_dialed_address(),
                 state.info.address

@@ -141,8 +141,6 @@ struct Peer {
     uses_fallback_address: bool,
     /// Whether no hello has followed the last dial.
     is_dial_unanswered: bool,
-    /// Whether a dial to the listed address has succeeded, which ends the use of the fallback.
-    is_address_confirmed: bool,
     /// That of its latest authenticated connection, or before any the IP address in `info`.
     last_address: Option<SocketAddr>,
     next_dial_at: Option<Instant>,
@@ -187,7 +185,6 @@ impl Peer {
             addresses: Vec::new(),
             uses_fallback_address: false,
             is_dial_unanswered: false,
-            is_address_confirmed: false,
             next_dial_at: None,
             last_dial_at: None,
             backoff: Duration::ZERO,

@@ -6,8 +6,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tiercert_api::Ledger;
 use tiercert_dkg::{ApprovedChange, Ceremony, Chunk, Submission};
-use tiercert_types::Genesis;
+use tiercert_types::{Genesis, VoteLogState};
 use tokio::sync::oneshot;
 
 use super::files::CeremonyFiles;
@@ -82,7 +83,7 @@ impl OwnApproval {
         } else {
             (Instant::now() >= replacement.deadline).then(|| {
                 Err(format!(
-                    "no final block has the approval after {} s, so this validator's earlier approval may still count. \
+                    "no final block has the approval after {} s, so any earlier approval of this validator may still count. \
                      The validator keeps publishing the new one: repeat the command to confirm it",
                     self.timeout.as_secs()
                 ))
@@ -95,13 +96,15 @@ impl OwnApproval {
         approved: &ApprovedChange,
         reply: oneshot::Sender<Response>,
         ceremony: &Ceremony,
-        files: &CeremonyFiles,
+        (files, ledger): (&CeremonyFiles, &Ledger),
     ) {
+        // Until then, the data directory may be an old or empty one, which lacks an earlier approval and its block.
+        let knows_approvals = ledger.get_status().vote_log == Some(VoteLogState::Confirmed);
         let store_submission = || -> Result<_> {
             let submission = Submission::new(approved, ceremony)?;
             let is_replacement = submission.check_replacement(self.submission.as_ref(), ceremony)?;
             files.write_approval(approved)?;
-            Ok((submission, is_replacement))
+            Ok((submission, is_replacement || !knows_approvals))
         };
         let (submission, is_replacement) = match store_submission() {
             Ok(result) => result,

@@ -43,7 +43,7 @@ impl CeremonyFiles {
 
     /// Returns this node's share in the epoch `info`, checked against its share keys.
     pub fn read_share(&self, info: &EpochInfo) -> Option<ShareSecret> {
-        let CeremonyKeys { vote_secret, dealt_share, derived_shares } = self.secrets.read().clone()?;
+        let CeremonyKeys { vote_secret, dealt_share, derived_shares, .. } = self.secrets.read().clone()?;
         let share_keys = self.find_share_keys(info)?;
         let is_matching = |share: &ShareSecret| share.get_public_keys() == share_keys;
         if let Some(share) = dealt_share.filter(is_matching) {
@@ -83,8 +83,8 @@ impl CeremonyFiles {
 
     /// Erases the vote key and all shares, in memory and on disk.
     pub fn erase_secrets(&self) -> Result<()> {
-        *self.secrets.write() = None;
-        Ok(erase_keys(&self.config, self.vote_key.expect("only a node with keys has secrets"))?)
+        let handles = self.secrets.write().take().map(|secrets| secrets.handles).unwrap_or_default();
+        Ok(erase_keys(&self.config, self.vote_key.expect("only a node with keys has secrets"), &handles)?)
     }
 
     pub fn read_checkpoint(&self, epoch: Epoch) -> Result<Option<Checkpoint>> {

@@ -46,9 +46,9 @@ pub struct State {
     pub draft: Option<Arc<EpochInfo>>,
     /// Those of the event loop to the members of `draft`.
     pub connections: Connections,
-    /// Whether this node's attestation for the set of `draft` is final, or was part of an update.
+    /// Whether this node's attestation for the set of `draft` is final, or was part of an update that was taken.
     pub has_attested: bool,
-    /// Whether the thread has reached the newest stored block since the start of the process.
+    /// Whether the thread has evaluated a recent block since the start of the process.
     pub has_replayed: bool,
     /// The thread has stored every share that it can derive, up to this epoch.
     pub derived_epoch: Option<Epoch>,

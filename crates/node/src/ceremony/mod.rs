@@ -11,7 +11,7 @@ use std::{sync::Arc, task::Waker};
 
 use anyhow::Result;
 use tiercert_crypto::{ShareSecret, VoteSecret};
-use tiercert_dkg::ApprovedChange;
+use tiercert_dkg::{ApprovedChange, Chunk};
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_types::{Block, DrainError, Epoch, EpochInfo};
 use tokio::sync::oneshot;
@@ -63,7 +63,15 @@ impl CeremonyThread {
     }
 
     pub fn take_update(&self) -> Option<Box<CeremonyUpdate>> {
-        self.mailbox.state.lock().update.take()
+        let mut state = self.mailbox.state.lock();
+        let update = state.update.take()?;
+        state.has_attested |= update.own_chunks.iter().any(Chunk::is_attestation_for_new_set);
+        Some(update)
+    }
+
+    /// Replaces [`Self::take_update`] on a follower that may be about to stop, and so must not attest.
+    pub fn discard_update(&self) {
+        self.mailbox.state.lock().update = None;
     }
 
     /// Returns the epoch after `current`, once its change is ready and its share is stored.
@@ -90,18 +98,17 @@ impl CeremonyThread {
         }
     }
 
-    /// Fails until this process knows whether an earlier one has attested. A thread that fails derives no share, so the
-    /// next set lacks this node with or without a stop.
+    /// Fails until this process knows whether an earlier one has attested.
     pub fn check_replay(&self) -> Result<(), DrainError> {
         let state = self.mailbox.state.lock();
-        match state.has_replayed || state.is_failing || self.files.secrets.read().is_none() {
+        match state.has_replayed || self.files.secrets.read().is_none() {
             true => Ok(()),
             false => Err(DrainError::CeremonyReplay),
         }
     }
 
-    /// Fails if a running change counts on this follower, which can run no trial. After a success, the caller must send
-    /// no chunk of a later update.
+    /// Fails if a running change counts on this follower, which can run no trial. After a success, the caller must
+    /// discard the updates.
     pub fn check_follower_stop(&self) -> Result<(), DrainError> {
         self.check_replay()?;
         match self.mailbox.state.lock().has_attested {

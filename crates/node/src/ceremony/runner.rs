@@ -5,7 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tiercert_api::Ledger;
-use tiercert_dkg::{Ceremony, Checkpoint, Chunk, Eligibility, Participant, ShareError, Step};
+use tiercert_dkg::{Ceremony, Checkpoint, Eligibility, Participant, ShareError, Step};
 use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
 use tiercert_storage::Reader;
@@ -261,7 +261,8 @@ impl<'a> Runner<'a> {
         let command = self.mailbox.state.lock().approval.take();
         // The operator of a command that has ended was told of its failure.
         if let Some((approved, reply)) = command.filter(|(_, reply)| !reply.is_closed()) {
-            self.approval.submit_approval(&approved, reply, &self.ceremony, &self.resources.files);
+            let Resources { files, ledger, .. } = self.resources;
+            self.approval.submit_approval(&approved, reply, &self.ceremony, (files, ledger));
             self.needs_update = true;
         }
     }
@@ -335,7 +336,8 @@ impl<'a> Runner<'a> {
         if std::mem::replace(&mut self.draft_id, draft_id) != draft_id {
             let draft = draft.cloned().map(Arc::new);
             self.mailbox.modify_state(|state| {
-                (state.draft, state.connections, state.has_attested) = (draft, Connections::default(), false)
+                (state.draft, state.connections, state.has_attested) = (draft, Connections::default(), false);
+                state.update = None;
             });
         }
         if let Some(change) = &status.change
@@ -343,13 +345,14 @@ impl<'a> Runner<'a> {
         {
             tracing::info!(sequence = change.sequence, step = ?change.step, failure = change.failure, "the validator set is changing");
         }
+        let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if !std::mem::take(&mut self.needs_update) && status.change.is_none() {
+            self.mailbox.state.lock().has_replayed |= is_synced;
             return Ok(());
         }
         let mut own_chunks = self.approval.collect_chunks(ceremony);
         let Connections { has_reached_quorum, unreachable_peers } =
             self.mailbox.state.lock().connections.clone();
-        let NodeCondition { is_synced, has_current_log, .. } = self.mailbox.state.lock().condition;
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
             // The next set certifies no result without t applications. A change does not harm that of a present member.
             let application = self.resources.ledger.get_status().application;
@@ -367,12 +370,10 @@ impl<'a> Runner<'a> {
         let (filter, vote_key) = (ceremony.get_filter().clone(), self.resources.files.vote_key);
         let own_member = (filter.find_next_set().into_iter().flat_map(|next_set| next_set.members))
             .find(|member| Some(member.vote_key) == vote_key);
-        let is_attesting = own_chunks.iter().any(Chunk::is_attestation_for_new_set);
         let update = Box::new(CeremonyUpdate { filter, own_chunks, unreachable_peers });
         let _outdated = self.mailbox.modify_state(|state| {
-            state.has_attested =
-                own_member.is_some_and(|member| member.has_attested || is_attesting || state.has_attested);
-            state.has_replayed = true;
+            state.has_attested = own_member.is_some_and(|member| member.has_attested || state.has_attested);
+            state.has_replayed |= is_synced;
             state.update.replace(update)
         });
         self.mailbox.waker.wake_by_ref();

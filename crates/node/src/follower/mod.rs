@@ -255,10 +255,10 @@ impl Driver<'_> {
     }
 
     fn post_own_chunks(&mut self) {
-        // A node that may be about to stop must not attest.
-        let Some(update) = self.node.ceremony.take_update().filter(|_| self.drain.state.is_none()) else {
-            return;
-        };
+        if self.drain.state.is_some() {
+            return self.node.ceremony.discard_update();
+        }
+        let Some(update) = self.node.ceremony.take_update() else { return };
         for batch in self.chunk_sender.select_batches(*update) {
             let upstream = self.follower.get_statistics().current_upstream + self.chunk_sender.timeout_count;
             self.chunk_posts.push(post_batch(self.upstreams, upstream, batch).boxed_local());

@@ -24,6 +24,13 @@ fn list_addresses_in_roster(chain: &mut Chain, offset: usize) {
     chain.change_members(&MEMBERS, "");
 }
 
+fn reset_listeners(chain: &Chain) {
+    for node in MEMBERS {
+        let [first, second] = [0, 4].map(|offset| chain.get_peer_address(node + offset));
+        chain.edit_file(node, "config.toml", |text| text.replace(&second, &first));
+    }
+}
+
 fn restart_members(chain: &mut Chain) {
     chain.kill_nodes(&MEMBERS);
     chain.spawn_nodes(&MEMBERS);
@@ -40,10 +47,7 @@ fn correction_of_epoch_0_outlasts_a_handover_and_ends_for_good_with_another_list
 
     list_addresses_in_roster(&mut chain, 4);
     list_addresses_in_roster(&mut chain, 0);
-    for node in MEMBERS {
-        let [first, second] = [0, 4].map(|offset| chain.get_peer_address(node + offset));
-        chain.edit_file(node, "config.toml", |text| text.replace(&second, &first));
-    }
+    reset_listeners(&chain);
     restart_members(&mut chain);
     let address = chain.get_peer_address(8);
     let arguments = format!("set-address --config node-0/config.toml --index 1 --address {address}");
@@ -57,12 +61,20 @@ fn correction_of_epoch_0_outlasts_a_handover_and_ends_for_good_with_another_list
 }
 
 #[test]
+fn validators_move_back_by_a_roster_that_lists_their_corrected_addresses() {
+    let mut chain = Chain::start();
+    set_addresses(&chain, 4);
+    restart_members(&mut chain);
+    list_addresses_in_roster(&mut chain, 0);
+    reset_listeners(&chain);
+    restart_members(&mut chain);
+}
+
+#[test]
 fn validators_reach_each_other_at_their_previous_addresses_while_the_listed_ones_are_closed() {
     let mut chain = Chain::start();
     list_addresses_in_roster(&mut chain, 4);
     chain.change_members(&MEMBERS, "--set max_delay_ms=160");
     restart_members(&mut chain);
-    assert!(
-        MEMBERS.iter().any(|&node| chain.read_log(node).contains("answers only at its previous address"))
-    );
+    assert!(MEMBERS.iter().any(|&node| chain.read_log(node).contains("answers at its previous address")));
 }

@@ -1,13 +1,14 @@
 //! What the exit status of `epoch approve` and `drain` promises around a change.
 
-use tiercert_types::{Role, ValidatorIndex};
+use tiercert_types::{Role, ValidatorIndex, VoteLogState};
 
 use super::chain::Chain;
-use crate::support::wait_for;
+use crate::support::{wait_for, wait_for_status};
 
 #[test]
 fn replacing_approval_succeeds_only_once_it_is_final() {
     let mut chain = Chain::start();
+    wait_for_status(&chain.get_url(0), |status| status.vote_log == Some(VoteLogState::Confirmed));
     chain.kill_nodes(&[2, 3]);
     let propose_change = |chain: &Chain, node: usize, delay_ms: u64| {
         let connection = chain.format_connection(node);
@@ -24,7 +25,10 @@ fn replacing_approval_succeeds_only_once_it_is_final() {
     chain.workspace.spawn(&format_approval(170)).assert_exit(1, "which may still count");
     chain.wait_for_change(0, |status| status.next_sequence == 2);
     propose_change(&chain, 0, 180);
-    chain.workspace.spawn(&format_approval(180)).assert_exit(1, "earlier approval may still count");
+    chain
+        .workspace
+        .spawn(&format_approval(180))
+        .assert_exit(1, "earlier approval of this validator may still count");
 
     chain.kill_nodes(&[0]);
     chain.spawn_nodes(&[0, 2, 3]);
@@ -34,6 +38,13 @@ fn replacing_approval_succeeds_only_once_it_is_final() {
     let proposals =
         Vec::from_iter(proposals.into_iter().map(|proposal| (proposal.sequence, proposal.approvers)));
     assert_eq!(proposals, [(2, vec![ValidatorIndex(0)])]);
+
+    // With an empty disk and no peer, the validator cannot know that this change has a used sequence number.
+    chain.kill_nodes(&[0, 1, 2, 3]);
+    chain.run_program("rm -r node-0/data");
+    chain.spawn_nodes(&[0]);
+    chain.wait_for_change(0, |_| true);
+    chain.workspace.spawn(&format_approval(170)).assert_exit(1, "may still count");
 }
 
 #[test]
@@ -47,6 +58,18 @@ fn joiner_drains_only_before_its_attestation_and_then_does_not_attest() {
     chain.wait_for_change(5, |later| later.height > status.height + 15);
     chain.wait_for_missing_attestations(1);
     chain.workspace.spawn("drain --config node-4/config.toml").assert_exit(1, "this follower's attestation");
+    chain.workspace.run("drain --config node-5/config.toml");
+
+    // A restarted joiner whose replay fails cannot know of its attestation.
+    chain.kill_nodes(&[4]);
+    chain.run_program("mkdir node-4/data/ceremony.approval");
+    chain.spawn_nodes(&[4]);
+    chain.wait_until_ready(4, Role::Follower);
+    chain
+        .workspace
+        .spawn("drain --config node-4/config.toml")
+        .assert_exit(1, "has evaluated no recent block");
+    chain.run_program("rmdir node-4/data/ceremony.approval");
     chain.workspace.run("drain --config node-5/config.toml --undo");
     chain.wait_for_next_epoch(&[0, 1, 2, 3, 4, 5]);
 }
