@@ -10,7 +10,7 @@ A command that replaces an approval succeeds only once the new one is final. It 
 **Rejected on paper.** The suggested fix, a higher sequence number alone. A chunk that has left the node cannot be recalled, so after a halt the old approvals can reach a block first, and one more approval starts the change.
 Waiting for every approval: an operator could then not approve during a halt.
 
-**A second case,** from another independent test by a model. A validator with an empty disk and no peer knew of no earlier approval, and confirmed one with a used sequence number. The command now also waits while the vote log is not confirmed.
+**A second case,** from another independent test by a model. A validator with an empty disk and no peer knew of no earlier approval, and confirmed one with a used sequence number. The command now also waits while the vote log is lost or a copy. Requiring a confirmed log was too strict: a first approval then failed in a halt soon after a start.
 
 **Tests.** `replacing_approval_succeeds_only_once_it_is_final`.
 

@@ -1,17 +1,23 @@
 //! `drain`: finds out by trial whether a validator may be stopped.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::anyhow;
 use clap::Args;
 use tiercert_config::{NodeConfig, read_genesis, read_stored_epoch};
-use tiercert_node::control::{Reply, Request, send_request};
-use tiercert_types::MAX_BLOCK_EXPIRY_MS;
+use tiercert_node::control::{Reply, Request, Response, send_request};
+use tiercert_types::{DrainError, Genesis, MAX_BLOCK_EXPIRY_MS};
 
 use crate::output::print_line;
 
 /// The validator answers an undo at once, unless it is paused or blocked.
 const UNDO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond two block intervals.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A validator that is not paused or blocked ends its trial within this time and this many views.
 const MAX_TRIAL_MS: u64 = 60_000;
 const MAX_TRIAL_VIEW_COUNT: u64 = 32;
@@ -29,11 +35,22 @@ pub struct DrainArguments {
 }
 
 /// After the trial, the validator waits for its accepted transactions, at most until they expire.
-fn compute_drain_timeout(config: &NodeConfig) -> anyhow::Result<Duration> {
-    let genesis = read_genesis(&config.genesis)?;
-    let max_delay_ms = read_stored_epoch(config, &genesis)?.parameters.max_delay_ms;
+fn compute_drain_timeout(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Duration> {
+    let max_delay_ms = read_stored_epoch(config, genesis)?.parameters.max_delay_ms;
     let max_view_ms = genesis.block_interval_ms + MAX_VIEW_DELAY_COUNT * max_delay_ms;
     Ok(Duration::from_millis(MAX_TRIAL_MS + MAX_TRIAL_VIEW_COUNT * max_view_ms + MAX_BLOCK_EXPIRY_MS))
+}
+
+/// A node that has just become ready learns only with a later block that its ceremony is current.
+fn request_drain(config: &NodeConfig, genesis: &Genesis, timeout: Duration) -> anyhow::Result<Response> {
+    let deadline = Instant::now() + REPLAY_TIMEOUT + Duration::from_millis(2 * genesis.block_interval_ms);
+    loop {
+        let response = send_request(&config.data_dir, &Request::Drain, timeout)?;
+        if response != Err(DrainError::CeremonyReplay.to_string()) || Instant::now() >= deadline {
+            return Ok(response);
+        }
+        std::thread::sleep(REPLAY_POLL_INTERVAL);
+    }
 }
 
 pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
@@ -42,12 +59,13 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         send_request(&config.data_dir, &Request::UndoDrain, UNDO_TIMEOUT)?.map_err(anyhow::Error::msg)?;
         return print_line("The validator is no longer drained.");
     }
-    let timeout = compute_drain_timeout(&config)?;
+    let genesis = read_genesis(&config.genesis)?;
+    let timeout = compute_drain_timeout(&config, &genesis)?;
     tracing::info!(
         timeout_s = timeout.as_secs(),
         "testing whether the chain does without the validator, which takes at least 20 s"
     );
-    let reply = send_request(&config.data_dir, &Request::Drain, timeout)?
+    let reply = request_drain(&config, &genesis, timeout)?
         .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
     if matches!(reply, Reply::Follower) {
         return print_line(

@@ -189,6 +189,17 @@ impl Network {
         self.engine.borrow().get_peer_versions(peer)
     }
 
+    /// Asks the event loop of `peer` for an answer, if it is connected. The ping leaves with the next flush.
+    pub fn ping_peer(&self, peer: PeerId) {
+        self.engine.borrow_mut().ping_peer(peer)
+    }
+
+    /// Whether `peer` is connected, and has left no ping unanswered for `timeout`. The kernel of a frozen process keeps its
+    /// connections open.
+    pub fn is_responsive(&self, peer: PeerId, timeout: std::time::Duration) -> bool {
+        self.engine.borrow().is_responsive(peer, timeout)
+    }
+
     pub fn get_statistics(&self) -> NetworkStatistics {
         self.engine.borrow().get_statistics()
     }

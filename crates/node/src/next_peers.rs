@@ -1,17 +1,25 @@
 //! Connects to the next validator set while a change runs, so that no epoch begins behind a firewall.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use tiercert_network::Network;
 use tiercert_types::{EpochInfo, PeerId, ValidatorIndex};
 
 /// In a larger set, a node connects to a sample of this size.
 const MAX_PEER_COUNT: usize = 40;
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// Beyond a round trip. With the interval, it is well below the trial of a drain.
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub struct Connections {
     /// Whether this node has reached enough of the next set.
     pub has_reached_quorum: bool,
-    /// The peers that it dials, and is not connected to now.
+    /// The peers that it dials, and that do not answer now.
     pub unreachable_peers: Vec<PeerId>,
 }
 
@@ -22,6 +30,7 @@ pub struct NextPeers {
     /// Those of `peers` that have been connected at some time.
     reached_peers: HashSet<PeerId>,
     required_count: usize,
+    ping_at: Instant,
 }
 
 /// Returns evenly spaced distances in the roster. With each it has the opposite one, so both ends choose a connection.
@@ -45,12 +54,18 @@ impl NextPeers {
         // The absent validators, up to a third, can be more frequent in a sample.
         let is_sample = peers.len() + 1 < members.len();
         let required_count = if is_sample { peers.len() * 3 / 5 } else { draft.get_threshold() - 1 };
-        Self { draft, peers, reached_peers: HashSet::new(), required_count }
+        Self { draft, peers, reached_peers: HashSet::new(), required_count, ping_at: Instant::now() }
     }
 
-    pub fn poll_connections(&mut self, is_connected: impl Fn(PeerId) -> bool) -> Connections {
+    pub fn poll_connections(&mut self, network: &Network) -> Connections {
+        if self.ping_at <= Instant::now() {
+            self.ping_at = Instant::now() + PING_INTERVAL;
+            self.peers.iter().for_each(|&peer| network.ping_peer(peer));
+            network.flush();
+        }
+        let timeout = PING_TIMEOUT + Duration::from_millis(2 * self.draft.parameters.max_delay_ms);
         let (connected_peers, unreachable_peers): (Vec<_>, _) =
-            self.peers.iter().partition(|&&peer| is_connected(peer));
+            self.peers.iter().partition(|&&peer| network.is_responsive(peer, timeout));
         self.reached_peers.extend(connected_peers);
         Connections { has_reached_quorum: self.reached_peers.len() >= self.required_count, unreachable_peers }
     }

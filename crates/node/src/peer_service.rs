@@ -173,7 +173,7 @@ impl PeerService {
             self.apply_persistent_peers();
         }
         if let Some(next) = &mut self.next {
-            let connections = next.poll_connections(|peer| self.network.get_peer_versions(peer).is_some());
+            let connections = next.poll_connections(&self.network);
             epochs.ceremony.set_connections(&next.draft, connections);
         }
         let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;

@@ -7,7 +7,10 @@
 //! The process at the peer's address then gets the messages, so that all nodes select the same one. While that is
 //! unknown, the process that connected first gets them. Both are told, because neither can detect the other.
 
-use std::io;
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use tiercert_types::PeerId;
 
@@ -72,7 +75,22 @@ impl Engine {
         dialed.into_iter().for_each(|id| self.close_connection(id));
     }
 
+    /// It repeats the number of the last ping, so that the answer changes no verdict on two processes.
+    pub fn ping_peer(&mut self, id: PeerId) {
+        let Some(&peer) = self.slots.get(&id) else { return };
+        let Some(connection) = self.find_primary(peer) else { return };
+        self.peers[peer].pinged_at.get_or_insert_with(Instant::now);
+        self.connections[connection].queue_control(Control::Ping(self.peers[peer].last_ping));
+        self.schedule_write(peer);
+    }
+
+    pub fn is_responsive(&self, id: PeerId, timeout: Duration) -> bool {
+        self.get_peer_versions(id).is_some()
+            && self.peers[self.slots[&id]].pinged_at.is_none_or(|time| time.elapsed() < timeout)
+    }
+
     pub(super) fn handle_pong(&mut self, id: SocketId, peer: PeerSlot, number: u64) {
+        self.peers[peer].pinged_at = None;
         self.connections[id].instance.answered_ping = number;
         let last_ping = self.peers[peer].last_ping;
         let ids =

@@ -160,6 +160,8 @@ struct Peer {
     resolving_since: Option<Instant>,
     /// The number of the last ping, or 0.
     last_ping: u64,
+    /// The time of the first [`Engine::ping_peer`] since its last pong.
+    pinged_at: Option<Instant>,
     is_cross_region: bool,
     /// When a connection to it was last closed gracefully.
     closed_at: Option<Instant>,
@@ -196,6 +198,7 @@ impl Peer {
             listed_instance_id: None,
             resolving_since: None,
             last_ping: 0,
+            pinged_at: None,
             is_cross_region: false,
             closed_at: None,
             needs_write: false,

@@ -98,8 +98,9 @@ impl OwnApproval {
         ceremony: &Ceremony,
         (files, ledger): (&CeremonyFiles, &Ledger),
     ) {
-        // Until then, the data directory may be an old or empty one, which lacks an earlier approval and its block.
-        let knows_approvals = ledger.get_status().vote_log == Some(VoteLogState::Confirmed);
+        // An old or empty data directory may lack an earlier approval, and its block.
+        let knows_approvals =
+            matches!(ledger.get_status().vote_log, Some(VoteLogState::Confirmed | VoteLogState::Unconfirmed));
         let store_submission = || -> Result<_> {
             let submission = Submission::new(approved, ceremony)?;
             let is_replacement = submission.check_replacement(self.submission.as_ref(), ceremony)?;

@@ -1,14 +1,14 @@
 //! What the exit status of `epoch approve` and `drain` promises around a change.
 
-use tiercert_types::{Role, ValidatorIndex, VoteLogState};
+use rustix::process::Signal;
+use tiercert_types::{Role, ValidatorIndex};
 
 use super::chain::Chain;
-use crate::support::{wait_for, wait_for_status};
+use crate::support::wait_for;
 
 #[test]
 fn replacing_approval_succeeds_only_once_it_is_final() {
     let mut chain = Chain::start();
-    wait_for_status(&chain.get_url(0), |status| status.vote_log == Some(VoteLogState::Confirmed));
     chain.kill_nodes(&[2, 3]);
     let propose_change = |chain: &Chain, node: usize, delay_ms: u64| {
         let connection = chain.format_connection(node);
@@ -72,6 +72,23 @@ fn joiner_drains_only_before_its_attestation_and_then_does_not_attest() {
     chain.run_program("rmdir node-4/data/ceremony.approval");
     chain.workspace.run("drain --config node-5/config.toml --undo");
     chain.wait_for_next_epoch(&[0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn drain_counts_a_frozen_joiner_as_absent() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4, 5, 6]);
+    chain.wait_until_ready(6, Role::Follower);
+    chain.workspace.run("drain --config node-6/config.toml");
+    chain.approve_change(&[0, 4, 5, 6], "");
+    chain.wait_for_missing_attestations(1);
+    chain.send_signal(4, Signal::STOP);
+    // On a busy machine, a trial can also fail for its rate.
+    wait_for("the refusal for the next set", || {
+        let mut command = chain.workspace.spawn("drain --config node-0/config.toml");
+        command.assert_exit(1, "");
+        command.read_stderr().contains("with 2 running validators, where finality needs 3").then_some(())
+    });
 }
 
 #[test]
