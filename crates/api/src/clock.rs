@@ -124,6 +124,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the bound is before the true time")]
+    fn a_slow_clock_that_hides_a_greater_lag_does_not_lower_the_bound_of_the_final_slots() {
+        let clock = Clock::new(&TestChain::new(4, 1).genesis);
+        let chain_time = ChainTime { slot_time_ms: clock.get_time_ms() - 900, published_at: Instant::now() };
+        clock.set_offset_us(-700_000);
+        let bound_ms = clock.get_finality_bound_ms(Some(chain_time));
+        clock.set_offset_us(0);
+        assert!(bound_ms >= clock.get_time_ms(), "the bound is before the true time");
+    }
+
+    #[test]
     fn the_timeouts_cover_the_block_interval_and_the_network_delay() {
         let mut genesis = Genesis::clone(&TestChain::new(4, 1).genesis);
         for (block_interval_ms, max_delay_ms, expected_ms) in [

@@ -8,7 +8,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tiercert_crypto::Verifier;
-use tiercert_devnet::{ApplicationSpec, PortRange};
+use tiercert_devnet::{ApplicationSpec, ClusterSpec, PortRange};
 use tiercert_types::{ApplicationState, ExecutionProof, Level, ResultProof, State, Transaction};
 
 use crate::support::*;
@@ -30,12 +30,17 @@ impl ApplicationCluster {
     /// In `arguments`, `$1` is the address and `$2` the directory. No node starts `program` while its directory has the
     /// file `application.disabled`.
     pub fn start(program: &Path, arguments: &str, genesis: &Value) -> Self {
+        Self::start_with(program, arguments, genesis, |_| {})
+    }
+
+    fn start_with(program: &Path, arguments: &str, genesis: &Value, edit_spec: fn(&mut ClusterSpec)) -> Self {
         let (follower_port, file) =
             (PortRange::reserve(1, None).unwrap(), tempfile::NamedTempFile::new().unwrap());
         fs::write(&file, genesis.to_string()).unwrap();
         let script = format!(r#"test ! -e "$2.disabled" && echo $$ > "$2/pid" && exec "$0" {arguments}"#);
         let command = format!("sh -c '{script}' '{}' {{address}} {{directory}}", program.display());
         let cluster = TestCluster::start_with(4, |spec| {
+            edit_spec(spec);
             spec.add_local_followers([follower_port.get_port(0)]);
             spec.application = Some(ApplicationSpec {
                 genesis: Some(file.path().into()),
@@ -51,9 +56,13 @@ impl ApplicationCluster {
 
     /// Runs `test_application.py`, with `max_gas` as in a CometBFT genesis.
     pub fn start_test_application(max_gas: i64) -> Self {
+        Self::start_test_application_with(max_gas, |_| {})
+    }
+
+    pub fn start_test_application_with(max_gas: i64, edit_spec: fn(&mut ClusterSpec)) -> Self {
         let parameters = json!({"block": {"max_gas": max_gas.to_string()}});
         let genesis = json!({"chain_id": "test", "consensus_params": parameters});
-        Self::start(TEST_APPLICATION.as_ref(), r#""$1" "$2""#, &genesis)
+        Self::start_with(TEST_APPLICATION.as_ref(), r#""$1" "$2""#, &genesis, edit_spec)
     }
 
     #[track_caller]

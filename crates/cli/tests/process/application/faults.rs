@@ -220,7 +220,8 @@ fn lost_and_damaged_results_are_fetched_while_one_node_has_them() {
 
 #[test]
 fn resent_transaction_that_becomes_final_during_its_check_is_not_rejected() {
-    let nodes = ApplicationCluster::start_test_application(-1);
+    // The transaction must become final within the 8 blocks for which the application stays ready.
+    let nodes = ApplicationCluster::start_test_application_with(-1, |spec| spec.block_interval_ms = 700);
     let (transaction, marker) = (build_transaction("resent"), nodes.get_path(1, "application/delaying"));
     let (url, body) = (nodes.get_url(1, "/v1/transactions?wait=full&timeout_ms=60000"), json!(transaction));
     fs::write(nodes.get_path(1, "application/delay"), "").unwrap();

@@ -1,0 +1,11 @@
+# The refusal of a copy evicted the accepted transfer and its successors
+
+**Found by** an independent test, by a model. After a resent copy got 429, the pool fell from 30 transactions to 11, and the sender's next nonce got 400.
+
+**Cause.** A refusal withdrew by id, although an earlier request had put that id into the pool.
+
+**Fix.** The mempool counts the requests that await an outcome for each id, and records whether any has pooled it. It withdraws an id only if neither holds. Asking the pool instead would miss a copy that still waits for admission.
+
+**Cost.** One more hash table operation for each check and each outcome.
+
+**Test.** `refused_copy_withdraws_neither_an_accepted_transaction_nor_a_waiting_one` in `crates/application/tests/application/submissions.rs`.
