@@ -23,3 +23,7 @@ An archive must lag for longer than the shortest retention of 200 s, so the othe
 
 - With batches of 150 to 300 transfers every 100 ms, 0.5.0 kept the order in all four outages. The queues held about 500 transfers of a sender. Batches of 1,000 without a pause, on seven validators, broke it in four of four.
 - The self-test missed two of the nine new mutations. One falsified a status that was a violation already. The other put a drain on a node that had nothing pending. Both were replaced, and are detected.
+
+## On the fixed code
+
+The same command failed only the two checks of order on a commit without the fix of the lanes, with 6 violations each. With that fix it passed every check, and the self-test detected all 47 mutations.

@@ -221,6 +221,10 @@ fn sync_state_keeps_the_blocks_of_the_oldest_snapshot_of_a_kept_application() {
     // The application may have replaced the oldest one since.
     let app_height = snapshots[1]["app_height"].as_u64().unwrap();
     let execution = fetch_json(&format!("{}/v1/executions/{app_height}", chain.get_url(ARCHIVE)));
+    // The command needs a proof of the application's last block, which the other nodes may not have yet.
+    let next_height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height;
+    wait_for_status(&chain.get_url(0), |status| status.saved_height > next_height);
+    chain.wait_for_new_results(0, [0, ARCHIVE]);
     let summary = chain.sync_state(3, 0);
     assert!(
         (2..execution["height"].as_u64().unwrap()).contains(&summary["earliest_height"].as_u64().unwrap()),
