@@ -84,6 +84,22 @@ Bugs:
 - [handover-review](handover-review.md)
 - [ceremony-review](ceremony-review.md)
 
+Bugs:
+
+- [damaged-block-at-handover-loses-share](bug-damaged-block-at-handover-loses-share.md)
+- [damaged-share-lost-at-forced-handover](bug-damaged-share-lost-at-forced-handover.md)
+- [dkg-roster-order-depends-on-locale](bug-dkg-roster-order-depends-on-locale.md)
+- [erased-vote-key-stays-in-memory](bug-erased-vote-key-stays-in-memory.md)
+- [interrupted-dkg-cannot-resume](bug-interrupted-dkg-cannot-resume.md)
+- [killed-dkg-leaves-share-copy](bug-killed-dkg-leaves-share-copy.md)
+- [leaver-erases-replacement-keys](bug-leaver-erases-replacement-keys.md)
+- [leaver-forgotten-after-16-epochs](bug-leaver-forgotten-after-16-epochs.md)
+- [leaver-keeps-old-staleness-bound](bug-leaver-keeps-old-staleness-bound.md)
+- [leaver-tries-only-four-peers](bug-leaver-tries-only-four-peers.md)
+- [proxy-variable-blocks-dkg](bug-proxy-variable-blocks-dkg.md)
+- [replaced-approval-starts-change](bug-replaced-approval-starts-change.md)
+- [transport-key-change-never-ends](bug-transport-key-change-never-ends.md)
+
 ## Applications and followers
 
 - [application-executor](application-executor.md)
@@ -92,6 +108,26 @@ Bugs:
 - [example-ledger](example-ledger.md)
 - [lost-results](lost-results.md): fetching them from other nodes
 - [followers](followers.md)
+- [application-confinement](application-confinement.md): confining the application's child
+- [follower-pool](follower-pool.md): a follower's pool
+
+Bugs:
+
+- [application-at-initial-height-minus-one](bug-application-at-initial-height-minus-one.md)
+- [deleted-results-directory-stops-application](bug-deleted-results-directory-stops-application.md)
+- [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
+- [follower-reorders-client](bug-follower-reorders-client.md)
+- [followers-forward-in-a-loop](bug-followers-forward-in-a-loop.md)
+- [forwards-exhaust-follower-descriptors](bug-forwards-exhaust-follower-descriptors.md)
+- [hung-applications-count-as-ready](bug-hung-applications-count-as-ready.md)
+- [large-response-halts-execution](bug-large-response-halts-execution.md)
+- [leaver-reorders-transactions](bug-leaver-reorders-transactions.md)
+- [non-utf8-event-halts-execution](bug-non-utf8-event-halts-execution.md)
+- [refused-transfer-keeps-nonce](bug-refused-transfer-keeps-nonce.md)
+- [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
+- [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
+- [snapshot-request-stops-application](bug-snapshot-request-stops-application.md)
+- [state-dir-equal-to-data-dir-hangs](bug-state-dir-equal-to-data-dir-hangs.md)
 
 ## Block dissemination and network
 
@@ -106,12 +142,21 @@ Bugs:
 - [datagrams](datagrams.md)
 - [transport](transport.md)
 - [transport-large-messages](transport-large-messages.md)
+- [lane-memory](lane-memory.md): one cost for the memory of batches, and room for every cut
+- [lane-order](lane-order.md): order at every hop
 
 Bugs:
 
+- [application-stall-reorders](bug-application-stall-reorders.md)
+- [forged-shard-acknowledgements](bug-forged-shard-acknowledgements.md)
 - [k12-pacer-overshoots-on-delay](bug-k12-pacer-overshoots-on-delay.md)
 - [k16-unfinished-handshakes](bug-k16-unfinished-handshakes.md): they delayed incoming peer connections
+- [late-block-reorders-long-expiry](bug-late-block-reorders-long-expiry.md)
 - [oversized-stripe-layout](bug-oversized-stripe-layout.md): a faulty proposer could exhaust memory
+- [refused-batch-halts-finality](bug-refused-batch-halts-finality.md)
+- [region-cut-reorders-transactions](bug-region-cut-reorders-transactions.md)
+- [relayed-offers-censor-transactions](bug-relayed-offers-censor-transactions.md)
+- [small-transactions-halt-capped-chain](bug-small-transactions-halt-capped-chain.md)
 - [upgrade-shares-protocol-version](bug-upgrade-shares-protocol-version.md): incompatible builds had the same version
 - [wrong-parity-costs-next-view](bug-wrong-parity-costs-next-view.md)
 
@@ -122,23 +167,29 @@ Bugs:
 - [rate-model](rate-model.md): block size, admission and forwarding from measurements
 - [admission-overrun](admission-overrun.md): when every view exceeds its slot
 - [slow-links](slow-links.md)
+- [feed-turns](feed-turns.md): feeds take turns to go first
 
 Bugs:
 
 - [accepted-large-expire](bug-accepted-large-expire.md)
 - [admission-refuses-load-that-fits](bug-admission-refuses-load-that-fits.md)
+- [duplicates-were-free](bug-duplicates-were-free.md)
+- [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
 - [full-backlog-503](bug-full-backlog-503.md)
 - [k5-faulty-region-limits-blocks](bug-k5-faulty-region-limits-blocks.md)
 - [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
 - [large-transaction-starved](bug-large-transaction-starved.md)
 - [long-interval-overload-expires](bug-long-interval-overload-expires.md)
 - [long-interval-overload-refuses](bug-long-interval-overload-refuses.md)
+- [max-gas-transaction-blocks-lane](bug-max-gas-transaction-blocks-lane.md)
 - [moving-overload-expires](bug-moving-overload-expires.md)
 - [noisy-samples-set-block-limit](bug-noisy-samples-set-block-limit.md)
 - [one-slow-link-prolongs-rounds](bug-one-slow-link-prolongs-rounds.md)
+- [overload-expires-accepted](bug-overload-expires-accepted.md)
 - [short-outages-shrink-blocks](bug-short-outages-shrink-blocks.md)
 - [slow-disks-prolong-rounds](bug-slow-disks-prolong-rounds.md)
 - [successive-bursts-expire](bug-successive-bursts-expire.md)
+- [whole-block-gas-claim-wins-every-tie](bug-whole-block-gas-claim-wins-every-tie.md)
 
 ## Catch-up
 
@@ -152,13 +203,14 @@ Bugs:
 - [catch-up-limit-halves-at-each-lag](bug-catch-up-limit-halves-at-each-lag.md)
 - [delay-step-starves-catch-up](bug-delay-step-starves-catch-up.md)
 - [distant-validator-never-rejoins](bug-distant-validator-never-rejoins.md)
+- [follower-forwards-starve-light-client](bug-follower-forwards-starve-light-client.md)
 - [full-blocks-stall-catch-up](bug-full-blocks-stall-catch-up.md)
 - [hedges-delay-full-blocks](bug-hedges-delay-full-blocks.md)
 - [jitter-or-policer-starves-catch-up](bug-jitter-or-policer-starves-catch-up.md)
 - [k7-catch-up-starves-under-load](bug-k7-catch-up-starves-under-load.md)
 - [lossy-udp-starves-catch-up](bug-lossy-udp-starves-catch-up.md)
-- [region-never-catches-up](bug-region-never-catches-up.md)
 - [region-never-catches-up-over-tcp](bug-region-never-catches-up-over-tcp.md)
+- [region-never-catches-up](bug-region-never-catches-up.md)
 - [repeated-pause-blocks-catch-up](bug-repeated-pause-blocks-catch-up.md)
 - [restart-triggers-catch-up-limit](bug-restart-triggers-catch-up-limit.md)
 - [slow-host-root](bug-slow-host-root.md): a faulty validator could prolong its host's catch-up
@@ -188,9 +240,17 @@ Bugs:
 ## Draining and the quorum margin
 
 - [drain](drain.md): a trial decides whether a validator may stop
+- [drain-during-change](drain-during-change.md): a drain while a change waits
+- [process-state](process-state.md): one state for both paths into an epoch
 
 Bugs:
 
+- [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
+- [drain-repeats-old-result](bug-drain-repeats-old-result.md)
+- [drain-timeout-uses-genesis-delay](bug-drain-timeout-uses-genesis-delay.md)
+- [drained-leaver-loses-transactions](bug-drained-leaver-loses-transactions.md)
+- [drained-validator-resumes-at-handover](bug-drained-validator-resumes-at-handover.md)
+- [handover-confirms-running-drain](bug-handover-confirms-running-drain.md)
 - [healthy-validators-reported-down](bug-healthy-validators-reported-down.md)
 - [majority-margin-allows-slow-stop](bug-majority-margin-allows-slow-stop.md)
 - [margin-allows-halting-stop](bug-margin-allows-halting-stop.md)
@@ -204,6 +264,7 @@ Bugs:
 - [margin-misses-irregular-syncs](bug-margin-misses-irregular-syncs.md)
 - [negative-margin-while-ready](bug-negative-margin-while-ready.md)
 - [non-voter-counts-as-fast-disk](bug-non-voter-counts-as-fast-disk.md)
+- [pending-change-halts-after-drain](bug-pending-change-halts-after-drain.md)
 - [quorum-margin-before-genesis](bug-quorum-margin-before-genesis.md)
 - [quorum-margin-counts-slow-clock](bug-quorum-margin-counts-slow-clock.md)
 - [ready-while-handing-over](bug-ready-while-handing-over.md)
@@ -250,28 +311,42 @@ Bugs:
 - [pruning-and-state-sync](pruning-and-state-sync.md)
 - [pruning-storage](pruning-storage.md): where the earliest height and the epoch are stored
 - [paced-periodic-work](paced-periodic-work.md): periodic reads of the active segment
+- [one-retention-rule](one-retention-rule.md): one rule for pruning and skipping
 
 Bugs:
 
+- [abandoned-snapshot-stays-in-application](bug-abandoned-snapshot-stays-in-application.md)
 - [absent-segment-lowers-tip](bug-absent-segment-lowers-tip.md)
+- [archive-lacks-ceremony-checkpoint](bug-archive-lacks-ceremony-checkpoint.md)
 - [damaged-active-log-hides-final-block](bug-damaged-active-log-hides-final-block.md)
+- [deletion-continues-without-archive](bug-deletion-continues-without-archive.md)
 - [directory-lock-network-file-system](bug-directory-lock-network-file-system.md)
 - [error-taken-for-answer](bug-error-taken-for-answer.md): failed system calls
+- [false-checkpoint-denies-share-for-good](bug-false-checkpoint-denies-share-for-good.md)
+- [false-snapshot-exhausts-memory](bug-false-snapshot-exhausts-memory.md)
 - [foreign-segments-are-served](bug-foreign-segments-are-served.md)
 - [index-rebuild-hides-old-segment](bug-index-rebuild-hides-old-segment.md)
+- [interrupted-sync-state-cannot-be-repeated](bug-interrupted-sync-state-cannot-be-repeated.md)
 - [large-sectors](bug-large-sectors.md): writes failed on 16 KiB sectors
 - [long-gap-hides-missing-segment](bug-long-gap-hides-missing-segment.md)
 - [lost-active-log-hides-missing-segment](bug-lost-active-log-hides-missing-segment.md)
 - [missing-segment-of-repairs](bug-missing-segment-of-repairs.md): some missing blocks went unnoticed
 - [numeric-file-name-discards-active-log](bug-numeric-file-name-discards-active-log.md)
+- [pruning-trusts-damaged-archive](bug-pruning-trusts-damaged-archive.md)
+- [rate-limit-defeats-sync-state](bug-rate-limit-defeats-sync-state.md)
 - [read-error-erases-log](bug-read-error-erases-log.md)
 - [replaced-segment-hides-pending-body](bug-replaced-segment-hides-pending-body.md)
 - [saved-proof-pending-after-restart](bug-saved-proof-pending-after-restart.md)
 - [scrub-reads-page-cache](bug-scrub-reads-page-cache.md)
 - [scrub-restarts-at-first-height](bug-scrub-restarts-at-first-height.md)
+- [slow-endpoint-defeats-sync-state](bug-slow-endpoint-defeats-sync-state.md)
+- [slow-endpoint-holds-sync-state](bug-slow-endpoint-holds-sync-state.md)
+- [slow-start-defeats-sync-state](bug-slow-start-defeats-sync-state.md)
 - [start-forgets-damage](bug-start-forgets-damage.md)
 - [stop-forgets-damage](bug-stop-forgets-damage.md)
 - [store-votes-with-known-damage](bug-store-votes-with-known-damage.md)
+- [sync-state-drops-unarchived-blocks](bug-sync-state-drops-unarchived-blocks.md)
+- [sync-state-fails-on-new-node](bug-sync-state-fails-on-new-node.md)
 - [transient-read-error-erases-index](bug-transient-read-error-erases-index.md)
 - [truncated-tail-is-missed](bug-truncated-tail-is-missed.md)
 - [unnoticed-damage-to-active-log](bug-unnoticed-damage-to-active-log.md)
@@ -285,21 +360,33 @@ Bugs:
 Bugs:
 
 - [blocked-log-halts-chain](bug-blocked-log-halts-chain.md)
+- [configuration-reveals-passwords](bug-configuration-reveals-passwords.md)
 - [descriptor-sizing](bug-descriptor-sizing.md): too few file descriptors for the documented clients
 - [devnet-leaves-stale-manifest](bug-devnet-leaves-stale-manifest.md)
+- [ended-address-correction-returns](bug-ended-address-correction-returns.md)
+- [handover-undoes-set-address](bug-handover-undoes-set-address.md)
 - [hung-disk-defeats-sigterm](bug-hung-disk-defeats-sigterm.md)
 - [invalid-transport-key-accepted](bug-invalid-transport-key-accepted.md)
 - [metrics-refused-at-connection-limit](bug-metrics-refused-at-connection-limit.md)
 - [missed-scrape-repeats-alert](bug-missed-scrape-repeats-alert.md)
 - [moved-devnet-hangs](bug-moved-devnet-hangs.md)
+- [no-alert-without-application](bug-no-alert-without-application.md)
+- [past-epoch-reports-false-halt](bug-past-epoch-reports-false-halt.md)
+- [resend-from-second-address-reorders](bug-resend-from-second-address-reorders.md)
 - [restart-loop-fires-no-alert](bug-restart-loop-fires-no-alert.md)
+- [root-writes-through-symlink](bug-root-writes-through-symlink.md)
 - [set-address-blames-correct-validators](bug-set-address-blames-correct-validators.md)
 - [set-address-changes-file-mode](bug-set-address-changes-file-mode.md)
+- [set-address-on-empty-disk](bug-set-address-on-empty-disk.md)
+- [set-address-root-umask](bug-set-address-root-umask.md)
 - [set-address-stalls-finality](bug-set-address-stalls-finality.md)
+- [set-address-without-share](bug-set-address-without-share.md)
 - [stall-alert-fires-on-healthy-chain](bug-stall-alert-fires-on-healthy-chain.md)
 - [status-all-closed-pipe](bug-status-all-closed-pipe.md): a wrong exit status
 - [thread-limit-aborts-key-commands](bug-thread-limit-aborts-key-commands.md)
 - [thread-limit-aborts-validator](bug-thread-limit-aborts-validator.md)
+- [unit-prevents-key-erasure](bug-unit-prevents-key-erasure.md)
+- [unreachable-addresses-pass-attestation](bug-unreachable-addresses-pass-attestation.md)
 - [wrong-clock-alert-never-fires](bug-wrong-clock-alert-never-fires.md)
 
 ## HTTP API
@@ -333,20 +420,27 @@ Bugs:
 - [client](client.md): failover, caching and the outcome search
 - [client-trust](client-trust.md): the genesis and later epochs
 - [client-answers](client-answers.md): chain identity, resends and extreme parameters
+- [genesis-trust](genesis-trust.md): what a client trusts in its genesis
 
 Bugs:
 
+- [block-ranges-stay-on-slow-endpoint](bug-block-ranges-stay-on-slow-endpoint.md)
+- [compact-genesis-endpoint-sets-timeouts](bug-compact-genesis-endpoint-sets-timeouts.md)
+- [compact-genesis-forged-group-key](bug-compact-genesis-forged-group-key.md)
 - [downloads-stay-in-slow-start](bug-downloads-stay-in-slow-start.md)
 - [false-rejection-ends-submission](bug-false-rejection-ends-submission.md)
 - [frozen-endpoint-blocks-retries](bug-frozen-endpoint-blocks-retries.md)
+- [hidden-tab-follow-stalls](bug-hidden-tab-follow-stalls.md)
 - [https-watch-flow-control-deadlock](bug-https-watch-flow-control-deadlock.md)
 - [outcome-fails-behind-load-balancer](bug-outcome-fails-behind-load-balancer.md)
 - [outcome-fails-behind-rate-limit](bug-outcome-fails-behind-rate-limit.md)
 - [outcome-ignores-frozen-failover](bug-outcome-ignores-frozen-failover.md)
+- [outcome-pending-beside-stale-endpoint](bug-outcome-pending-beside-stale-endpoint.md)
 - [outcome-search-leaves-fast-endpoint](bug-outcome-search-leaves-fast-endpoint.md)
 - [padded-block-defeats-failover](bug-padded-block-defeats-failover.md)
 - [password-in-errors](bug-password-in-errors.md)
 - [rust-follow-falls-behind](bug-rust-follow-falls-behind.md)
+- [rust-follow-hangs-on-comment-flood](bug-rust-follow-hangs-on-comment-flood.md)
 - [rust-hedge-delay-panic](bug-rust-hedge-delay-panic.md)
 - [slow-link-duplicate-downloads](bug-slow-link-duplicate-downloads.md)
 - [stream-behind-compression](bug-stream-behind-compression.md): a compressing proxy withheld events
@@ -356,12 +450,14 @@ Bugs:
 - [typescript-dispatcher-copy](bug-typescript-dispatcher-copy.md): dependence on the application's `fetch`
 - [typescript-distant-dual-stack-endpoint](bug-typescript-distant-dual-stack-endpoint.md)
 - [typescript-dns-outage-blocks-failover](bug-typescript-dns-outage-blocks-failover.md)
+- [typescript-follow-blocks-ignores-abort](bug-typescript-follow-blocks-ignores-abort.md)
 - [typescript-follow-stays-behind](bug-typescript-follow-stays-behind.md)
 - [typescript-keeps-old-address](bug-typescript-keeps-old-address.md)
 - [typescript-lookups-inside-fetch](bug-typescript-lookups-inside-fetch.md)
 - [typescript-resolves-each-name-twice](bug-typescript-resolves-each-name-twice.md)
 - [typescript-search-domain-waits](bug-typescript-search-domain-waits.md)
 - [typescript-stalled-body-hang](bug-typescript-stalled-body-hang.md)
+- [typescript-submit-never-leaves-slow-liar](bug-typescript-submit-never-leaves-slow-liar.md)
 - [typescript-unverified-fields](bug-typescript-unverified-fields.md)
 - [watch-never-connects-with-slow-dns](bug-watch-never-connects-with-slow-dns.md)
 
@@ -374,8 +470,11 @@ Bugs:
 - [bridge-falls-behind-other-custodian](bug-bridge-falls-behind-other-custodian.md)
 - [bridge-large-ledger-no-restart](bug-bridge-large-ledger-no-restart.md)
 - [bridge-lock-double-payout](bug-bridge-lock-double-payout.md)
+- [bridge-pays-failed-transfer](bug-bridge-pays-failed-transfer.md)
 - [bridge-pays-into-replaced-file](bug-bridge-pays-into-replaced-file.md)
 - [bridge-repays-line-without-newline](bug-bridge-repays-line-without-newline.md)
+- [bridge-result-lookups-fall-behind](bug-bridge-result-lookups-fall-behind.md)
+- [bridge-stays-on-slow-results](bug-bridge-stays-on-slow-results.md)
 - [bridge-upgrade-double-payout](bug-bridge-upgrade-double-payout.md)
 - [bridge-upgrade-skips-transfers](bug-bridge-upgrade-skips-transfers.md)
 - [bridge-wrong-key-skips-transfers](bug-bridge-wrong-key-skips-transfers.md)
@@ -465,7 +564,10 @@ Bugs:
 - [independent-check-5](independent-check-5.md)
 - [independent-check-6](independent-check-6.md): changes of the set, followers, the ledger and pruning in one history
 - [independent-check-7](independent-check-7.md): the release of 0.5.0, and a halt that reordered transactions
+- [campaign-traffic](campaign-traffic.md): the campaign's second run: order, tiny payloads and loaded changes
+- [history-scenarios](history-scenarios.md): four gaps in the history check
 
 Bugs:
 
+- [follower-test-listens-on-port-9](bug-follower-test-listens-on-port-9.md)
 - [restart-test-finds-its-port-in-use](bug-restart-test-finds-its-port-in-use.md)
