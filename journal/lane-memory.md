@@ -21,7 +21,7 @@ A voter also gave each possible source a fixed part, which was below what a busy
 ## The reserve
 
 Keeping every batch that any cut names is unbounded: 256 batches of 2 MiB in each view, also for future views. So only the cut of the current view is admitted without room, and
-above 12 blocks other batches are evicted for it. A proposer names at most 6 blocks, which always fit. An evicted batch is a [gap](lane-order.md).
+above 12 blocks other batches are evicted for it. A proposer names at most 6 blocks, which always fit. It applies that limit after the turns, which could otherwise lack the same lanes in every block; no test showed that. An evicted batch is a [gap](lane-order.md).
 
 A batch costs only its size until it is restored, and then up to 7.7 times as much memory. So one pass restores at most an eighth of the limit, and then evicts.
 

@@ -14,7 +14,9 @@ use crate::{
     chain::Chain,
     coding::StripeSet,
     config::Config,
-    message::{BatchStripes, Cut, LaneMessage, Message, SignedBatchHeader, Transit, VerifiedProposal},
+    message::{
+        BatchId, BatchStripes, Cut, LaneMessage, Message, SignedBatchHeader, Transit, VerifiedProposal,
+    },
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -41,6 +43,8 @@ pub struct Assembly {
     route: Option<Arc<Route>>,
     /// The body of the proposal, until the batches that it names are complete.
     awaited_cut: Option<Cut>,
+    /// Those batches. They stay named once the block is built, and in this validator's own proposal.
+    pub named_ids: Vec<BatchId>,
     /// The monotonic time of the last stripe of those batches.
     cut_progress_at_us: u64,
     /// Whether the stripes have yielded a block, a cut or a batch.
@@ -83,6 +87,7 @@ impl Assembly {
             batch: None,
             route: None,
             awaited_cut: None,
+            named_ids: Vec::new(),
             cut_progress_at_us: 0,
             has_content: false,
             stripes: vec![None; stripe_count],
@@ -500,6 +505,7 @@ impl Assembly {
         if self.get_stripe(0).is_some_and(|bytes| Cut::has_marker(bytes)) {
             self.awaited_cut =
                 self.restore_payload(context, outbox).and_then(|payload| Cut::decode(&payload));
+            self.named_ids = self.awaited_cut.iter().flat_map(Cut::iter_batch_ids).collect();
             if self.awaited_cut.is_none() {
                 outbox.blame_signer(self.proposal.header.get_proposer());
             }

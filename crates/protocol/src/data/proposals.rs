@@ -186,6 +186,7 @@ impl Proposals {
         outbox: &mut Outbox,
     ) {
         let region_size = context.config.topology.get_mean_region_size();
+        let named_ids = cut.iter().flat_map(Cut::iter_batch_ids).collect();
         let body = cut.map(|cut| cut.encode()).filter(|cut| cut.len() < block.body.len());
         let body = body.unwrap_or_else(|| block.body.to_bytes());
         let (layout, stripes) = StripeLayout::encode(&body, &context.config.parameters, region_size);
@@ -202,7 +203,9 @@ impl Proposals {
         };
         signer.sign_proposal(permit, &mut proposal);
         let key = get_key(&block.header);
-        self.assemblies.insert(key, Assembly::publish(Arc::new(proposal), (block, stripes), context, outbox));
+        let mut assembly = Assembly::publish(Arc::new(proposal), (block, stripes), context, outbox);
+        assembly.named_ids = named_ids;
+        self.assemblies.insert(key, assembly);
     }
 
     /// Hashes the bodies as far as they have arrived, once the relayed stripes have left, and gives `chain` the blocks

@@ -254,6 +254,10 @@ impl Cut {
     /// Bounds the requests that one proposal causes.
     pub const MAX_PART_COUNT: usize = 256;
 
+    pub fn iter_batch_ids(&self) -> impl Iterator<Item = BatchId> {
+        self.parts.iter().map(|part| part.id)
+    }
+
     pub fn has_marker(bytes: &[u8]) -> bool {
         bytes.starts_with(&Self::MARKER)
     }

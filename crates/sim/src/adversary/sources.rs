@@ -34,6 +34,8 @@ pub enum SourceTactic {
     FalseLimit,
     /// Fills the memory of half of the validators with batches behind a gap, and sends usable ones to the other half.
     UnevenFill,
+    /// Gives each validator a batch of its own, and soon settles it together with more than a validator keeps.
+    EarlySettlement,
 }
 
 impl SourceTactic {
@@ -63,7 +65,7 @@ impl Adversary {
         })
     }
 
-    fn build_batch(&mut self, id: BatchId, view: View, now_us: u64) -> Message {
+    fn build_batch(&mut self, id: BatchId, first_open: u64, view: View, now_us: u64) -> Message {
         let mut payload = self.rng.random::<[u8; 16]>().to_vec();
         payload.resize(PAYLOAD_BYTES, 0);
         let transaction = Transaction {
@@ -75,13 +77,7 @@ impl Adversary {
         let header = BatchHeader {
             id,
             view,
-            first_open: if self.tactics.sources == SourceTactic::Flooding
-                || id.sequence >= FIRST_SEQUENCE + GAP_LENGTH
-            {
-                FIRST_SEQUENCE
-            } else {
-                id.sequence
-            },
+            first_open,
             is_limited: self.tactics.sources == SourceTactic::FalseTips,
             layout: StripeLayout::new(&body, 1, std::slice::from_ref(&body)),
             transits: Vec::new(),
@@ -96,9 +92,29 @@ impl Adversary {
         Message::Lane(LaneMessage::Stripes(BatchStripes { batch, stripes, announced, is_repair: false }))
     }
 
+    /// The batches that all validators get are behind a gap, so no cut names them.
+    fn send_settling_batches(&mut self, view: View, now_us: u64) {
+        let validators = Vec::from_iter(ValidatorIndex::iter_all(self.keys.schemes.len()));
+        let filler_count = 7 * self.keys.genesis.parameters.max_block_bytes / PAYLOAD_BYTES;
+        let (sender, first_sequence) = (self.byzantine[0], FIRST_SEQUENCE + self.batch_count);
+        for index in (0..validators.len()).chain((validators.len() + 1..).take(filler_count)) {
+            let sequence = first_sequence + index as u64;
+            let (recipients, first_open) = match validators.get(index) {
+                Some(&recipient) => (vec![recipient], sequence),
+                None => (validators.clone(), first_sequence),
+            };
+            let message = self.build_batch(BatchId { source: sender, sequence }, first_open, view, now_us);
+            self.injections.push(Injection { sender, recipients, delay_us: 0, message });
+            self.batch_count = sequence + 1 - FIRST_SEQUENCE;
+        }
+    }
+
     /// Only a flood has more than one batch in each `view`.
     pub(super) fn send_batches(&mut self, view: View, now_us: u64) {
         let tactic = self.tactics.sources;
+        if tactic == SourceTactic::EarlySettlement {
+            return self.send_settling_batches(view, now_us);
+        }
         if matches!(tactic, SourceTactic::Correct | SourceTactic::FalseLimit)
             || (std::mem::replace(&mut self.batch_view, view) == view && tactic != SourceTactic::Flooding)
         {
@@ -118,7 +134,10 @@ impl Adversary {
             for (recipients, group_index) in groups.iter().zip(0..) {
                 let sequence =
                     sequence + if tactic == SourceTactic::UnevenFill { group_index * GAP_LENGTH } else { 0 };
-                let batch = self.build_batch(BatchId { source: sender, sequence }, view, now_us);
+                let has_fixed_start =
+                    tactic == SourceTactic::Flooding || sequence >= FIRST_SEQUENCE + GAP_LENGTH;
+                let first_open = if has_fixed_start { FIRST_SEQUENCE } else { sequence };
+                let batch = self.build_batch(BatchId { source: sender, sequence }, first_open, view, now_us);
                 let tip = Message::Lane(LaneMessage::Tip { quorum_tip: sequence, limited_tip: 0 });
                 for (delay_us, message) in [(0, batch), (MILLISECOND, tip)] {
                     self.injections.push(Injection {

@@ -408,20 +408,31 @@ fn sources_that_claim_a_limit_and_pass_nothing_on_are_replaced() {
     check_faulty_sources(SourceTactic::FalseLimit, 0, 0);
 }
 
-/// The voters of one half have no room for the batches that the proposers of the other half name.
-#[test]
-fn sources_that_fill_the_memory_of_half_of_the_voters_cost_few_slots() {
+/// One source uses `tactic` on a chain with the smallest blocks.
+fn check_memory_attack(tactic: SourceTactic) {
     run_trials(2, |trial| {
         let mut config = Config { regions: vec![0, 0, 0, 0, 1, 1, 1], ..build_config(7, &[4]) };
         config.parameters.max_block_bytes = 128 << 10;
         let mut run = Run::start(trial, config, None)?;
-        run.simulation.set_tactics(Tactics { sources: SourceTactic::UnevenFill, ..Tactics::default() });
+        run.simulation.set_tactics(Tactics { sources: tactic, ..Tactics::default() });
         run.simulation.run_for(10 * SECOND)?;
         let observers = list_others(&run.simulation, &[4]);
         let rounds = measure_rounds(&mut run.simulation, &observers, 15 * SECOND)?;
         run.trial.record_figure("missed slots of 30", rounds.missed_slot_count as u64, 6);
         run.simulation.finish()
     });
+}
+
+/// The voters of one half have no room for the batches that the proposers of the other half name.
+#[test]
+fn sources_that_fill_the_memory_of_half_of_the_voters_cost_few_slots() {
+    check_memory_attack(SourceTactic::UnevenFill);
+}
+
+/// Only the proposer has the batch that its cut names, and must still hold it when the voters ask.
+#[test]
+fn sources_that_settle_a_proposed_batch_cost_few_slots() {
+    check_memory_attack(SourceTactic::EarlySettlement);
 }
 
 /// A payload of 8 bytes takes five times as much of a voter's memory as of a block.

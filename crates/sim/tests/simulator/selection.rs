@@ -6,7 +6,11 @@ use tiercert_protocol::{LaneEntry, LaneMessage, Message, Segment};
 use tiercert_sim::{ApplicationBehavior, Config, MILLISECOND, ProcessId, Simulation, Violation};
 use tiercert_types::{ClientId, Transaction, View};
 
-use crate::{load::*, support::*, trials::run_trials};
+use crate::{
+    load::*,
+    support::*,
+    trials::{bound_known_misses, run_trials},
+};
 
 /// The simulated application takes one unit of gas for each byte.
 const MAX_GAS: u64 = 1000;
@@ -171,6 +175,21 @@ fn largest_payloads_do_not_starve_the_small_ones_of_another_lane() -> TestResult
     simulation.finish()
 }
 
+/// A transaction has over twice the equal part of a block, and the lane's load is 80% of that part.
+#[test]
+fn lane_of_large_transactions_gets_its_part_beside_lanes_of_small_ones() {
+    run_trials(1, |trial| {
+        let mut config =
+            Config { regions: (0..7).collect(), delays_ms: vec![vec![1; 7]; 7], ..Config::new(7) };
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run::start(trial, config, None)?;
+        let mut senders = Vec::from_iter((1..7).map(|entry| Sender::new([entry], 75_000, 1000..=1000)));
+        senders.push(Sender::new([0], 30_000, 42_000..=42_000));
+        run.apply_load(&senders, 30)?;
+        run.finish_without_refusal(4000)
+    });
+}
+
 /// The lifetime is three block intervals, which is as much as the lanes alone hold.
 #[test]
 fn overload_of_short_lifetimes_is_refused_and_does_not_expire() {
@@ -189,6 +208,37 @@ fn overload_of_short_lifetimes_is_refused_and_does_not_expire() {
             0,
         );
         run.finish().map(drop)
+    });
+}
+
+/// The clients fill every window within milliseconds, long before the first block shows the load.
+fn check_sudden_overload(regions: &[usize]) {
+    run_trials(4, |trial| {
+        let mut config = Config { block_interval_ms: 2000, regions: regions.to_vec(), ..Config::new(4) };
+        config.parameters.max_transactions_per_second = 1000;
+        let mut run = Run::start(trial, config, None)?;
+        let senders = Vec::from_iter(
+            (0..4).map(|entry| Sender { lifetime_ms: 6000, ..Sender::new([entry], 5_000_000, 250..=250) }),
+        );
+        run.apply_load(&senders, 1)?;
+        let final_count: usize = run.finish()?.iter().map(|outcome| outcome.latencies_ms.len()).sum();
+        // The lifetime has three slots, of 2,000 transactions each.
+        run.trial.record_figure("transactions below 3,000", 3000u64.saturating_sub(final_count as u64), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn sudden_overload_of_one_lane_is_refused_and_does_not_expire() {
+    check_sudden_overload(&[0; 4]);
+}
+
+/// A known issue: `journal/bug-overload-expires-accepted.md`. Each region accepts before the others' batches arrive.
+#[test]
+#[should_panic(expected = "misses in 4 seeds")]
+fn sudden_overload_of_all_lanes_is_refused_and_does_not_expire() {
+    bound_known_misses(&[("accepted transactions that expired", 1300)], || {
+        check_sudden_overload(&[0, 0, 1, 2])
     });
 }
 

@@ -57,7 +57,6 @@ use self::{
     sync_rate::SyncRate,
 };
 use super::{
-    assembly::Assembly,
     pool::Pool,
     proposals::{Arrival, Proposals},
     sources::{is_source, iter_sources, list_relay_peers},
@@ -66,6 +65,7 @@ use crate::{
     chain::Chain,
     execution::Work,
     keys::{Signer, Verifier},
+    message::Cut,
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -137,9 +137,12 @@ impl Lanes {
             let is_needed = assembly.get_proposal().header.get_height() > chain.get_preliminary_height();
             assembly.get_awaited_cut().filter(|_| is_needed)
         });
-        let named_ids = BTreeSet::from_iter(cuts.flat_map(|cut| &cut.parts).map(|part| part.id));
-        let current_cuts = proposals.iter_assemblies(chain.get_view()).filter_map(Assembly::get_awaited_cut);
-        self.store.reserved_ids = current_cuts.flat_map(|cut| &cut.parts).map(|part| part.id).collect();
+        let mut named_ids = BTreeSet::from_iter(cuts.flat_map(Cut::iter_batch_ids));
+        // The proposer and the voters that have built the block keep its batches too, since the others fetch them there.
+        let current_assemblies = proposals.iter_assemblies(chain.get_view());
+        self.store.reserved_ids =
+            current_assemblies.flat_map(|assembly| &assembly.named_ids).copied().collect();
+        named_ids.extend(&self.store.reserved_ids);
         let completed_ids = self.store.poll_batches(&named_ids, chain, context, outbox);
         for batch in completed_ids.into_iter().filter_map(|id| self.store.get_batch(id)) {
             proposals.record_spread(&batch.assembly, context);
@@ -261,7 +264,7 @@ impl Lanes {
     /// Chooses the source for the transactions of `pool`, and measures the backlog before them.
     pub fn update_source(&mut self, pool: &Pool, max_work: Work, context: &Context, outbox: &mut Outbox) {
         self.intake.update_source(pool, (&self.store, &self.cuts), context, outbox);
-        self.backlog.measure_lanes(&self.store, self.intake.get_source(), max_work, context);
+        self.backlog.measure_lanes((&self.store, pool), self.intake.get_source(), max_work, context);
     }
 
     /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.

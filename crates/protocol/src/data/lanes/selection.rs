@@ -151,25 +151,28 @@ impl Usage {
     }
 }
 
-/// Returns the index of the feed whose turn is at `height`. Those with a candidate take turns, in proportion to their weights.
-fn find_turn(feeds: &[Feed], height: Height) -> usize {
-    let weights = feeds.iter().map(|feed| if feed.candidates.is_empty() { 0 } else { feed.weight as u128 });
-    let position =
-        (u128::from(height.0.wrapping_mul(TURN_STEP)) * weights.clone().sum::<u128>()) >> u64::BITS;
-    let mut end = 0;
-    weights
-        .take_while(|weight| {
-            end += weight;
-            end <= position
-        })
-        .count()
+/// The feeds with a candidate divide a circle of 2^64 in proportion to their weights, and each height has a point on it.
+/// Returns the distance from that point to the start of each feed, and the index of the feed that holds the point.
+fn find_turn(feeds: &[Feed], height: Height) -> (Vec<u64>, usize) {
+    let get_weight = |feed: &Feed| if feed.candidates.is_empty() { 0 } else { feed.weight as u128 };
+    let (point, total_weight) =
+        (height.0.wrapping_mul(TURN_STEP), feeds.iter().map(get_weight).sum::<u128>());
+    let (mut distances, mut turn_index, mut earlier_weight) = (Vec::new(), 0, 0);
+    for (index, feed) in feeds.iter().enumerate() {
+        let start = ((earlier_weight << u64::BITS) / total_weight.max(1)) as u64;
+        if start <= point && !feed.candidates.is_empty() {
+            turn_index = index;
+        }
+        distances.push(start.wrapping_sub(point));
+        earlier_weight += get_weight(feed);
+    }
+    (distances, turn_index)
 }
 
 /// Returns the index of the feed that goes first. Transactions of over half a block exclude each other, and by turns alone
 /// some would expire. So at even heights such a one yields its turn to one that expires sooner. A sender chooses the expiry,
 /// so that gains no turn of a smaller transaction or a heavier feed.
-fn find_first_feed(feeds: &[Feed], height: Height, limits: BlockLimits) -> usize {
-    let turn_index = find_turn(feeds, height);
+fn find_first_feed(feeds: &[Feed], turn_index: usize, height: Height, limits: BlockLimits) -> usize {
     let find_large_expiry_ms = |index: usize| {
         let head = feeds.get(index)?.candidates.first()?;
         let is_large =
@@ -182,16 +185,19 @@ fn find_first_feed(feeds: &[Feed], height: Height, limits: BlockLimits) -> usize
     (0..feeds.len()).filter_map(find_large_expiry_ms).min().map_or(turn_index, |(_, index)| index)
 }
 
-/// Shortens `feeds` to what fits. After one candidate of the first feed, the feed goes next that has the least share for
-/// its weight, with half of its next candidate.
+/// Shortens `feeds` to what fits. The one with the least share for its weight goes next. That counts a fraction of its next
+/// candidate, which grows with the distance from its turn. So a large candidate fits in as many blocks as its feed's part pays for.
 fn truncate_feeds(feeds: &mut [Feed], height: Height, limits: BlockLimits) {
     let (mut usage, mut selected_ids) = (Usage::default(), HashSet::<_, IdHasher>::default());
     let (mut feed_usages, mut counts) = (vec![Usage::default(); feeds.len()], vec![0; feeds.len()]);
-    let first_index = find_first_feed(feeds, height, limits);
+    let (mut distances, turn_index) = find_turn(feeds, height);
+    let first_index = find_first_feed(feeds, turn_index, height, limits);
+    distances[first_index] = 0;
     let get_key = |index: usize, count: usize, feed_usage: Usage| {
         let next_usage = feed_usage.add_unchecked(feeds[index].candidates.get(count)?, limits);
-        let shares = feed_usage.compute_dominant_share(limits) + next_usage.compute_dominant_share(limits);
-        let share = if (index, count) == (first_index, 0) { 0 } else { shares / feeds[index].weight as u128 };
+        let [share, next_share] = [feed_usage, next_usage].map(|usage| usage.compute_dominant_share(limits));
+        let share = (share + (((next_share - share) * u128::from(distances[index])) >> u64::BITS))
+            / feeds[index].weight as u128;
         Some(Reverse((share, (index + feeds.len() - first_index) % feeds.len(), index)))
     };
     let mut keys = BinaryHeap::from_iter((0..feeds.len()).filter_map(|index| get_key(index, 0, usage)));
@@ -242,7 +248,6 @@ pub fn select_transactions<'a>(
     store: &'a Store,
     context: &Context,
 ) -> Selection<'a> {
-    limit_cut_cost(&mut feeds, context);
     let mut candidates = feeds.iter().flat_map(|feed| &feed.candidates);
     if candidates
         .try_fold(Usage::default(), |usage, candidate| usage.add_candidate(candidate, limits))
@@ -250,6 +255,8 @@ pub fn select_transactions<'a>(
     {
         truncate_feeds(&mut feeds, height, limits);
     }
+    // Before the turns, this would remove the same lanes from every block.
+    limit_cut_cost(&mut feeds, context);
     let count = feeds.iter().map(|feed| feed.candidates.len()).sum();
     let mut selected_ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
     let (mut inline, mut named, mut encoded_size) = (Vec::new(), Vec::with_capacity(count), 0);

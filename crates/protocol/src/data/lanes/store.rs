@@ -266,7 +266,7 @@ pub struct Store {
     equivocators: BTreeMap<ValidatorIndex, u64>,
     /// The number of final blocks that it has seen.
     final_count: u64,
-    /// The batches that the cut of the current view awaits.
+    /// The batches that the cut of the current view names.
     pub reserved_ids: BTreeSet<BatchId>,
 }
 
