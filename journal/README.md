@@ -115,16 +115,23 @@ Bugs:
 
 - [application-at-initial-height-minus-one](bug-application-at-initial-height-minus-one.md)
 - [deleted-results-directory-stops-application](bug-deleted-results-directory-stops-application.md)
+- [disconnect-keeps-refused-nonces](bug-disconnect-keeps-refused-nonces.md)
 - [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
 - [follower-reorders-client](bug-follower-reorders-client.md)
 - [followers-forward-in-a-loop](bug-followers-forward-in-a-loop.md)
 - [forwards-exhaust-follower-descriptors](bug-forwards-exhaust-follower-descriptors.md)
 - [hung-applications-count-as-ready](bug-hung-applications-count-as-ready.md)
+- [large-check-batch-blocks-light-client](bug-large-check-batch-blocks-light-client.md)
 - [large-response-halts-execution](bug-large-response-halts-execution.md)
 - [leaver-reorders-transactions](bug-leaver-reorders-transactions.md)
+- [next-nonce-rejected-after-failover](bug-next-nonce-rejected-after-failover.md)
+- [next-nonce-rejected-after-final](bug-next-nonce-rejected-after-final.md)
 - [non-utf8-event-halts-execution](bug-non-utf8-event-halts-execution.md)
+- [reconnect-evicts-accepted-transfers](bug-reconnect-evicts-accepted-transfers.md)
+- [refused-resend-evicts-accepted](bug-refused-resend-evicts-accepted.md)
 - [refused-transfer-keeps-nonce](bug-refused-transfer-keeps-nonce.md)
 - [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
+- [slow-clock-rejects-next-nonce](bug-slow-clock-rejects-next-nonce.md)
 - [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
 - [snapshot-request-stops-application](bug-snapshot-request-stops-application.md)
 - [state-dir-equal-to-data-dir-hangs](bug-state-dir-equal-to-data-dir-hangs.md)
@@ -152,6 +159,8 @@ Bugs:
 - [k12-pacer-overshoots-on-delay](bug-k12-pacer-overshoots-on-delay.md)
 - [k16-unfinished-handshakes](bug-k16-unfinished-handshakes.md): they delayed incoming peer connections
 - [late-block-reorders-long-expiry](bug-late-block-reorders-long-expiry.md)
+- [new-expiry-rejected-after-expired](bug-new-expiry-rejected-after-expired.md)
+- [one-client-holds-all-streams](bug-one-client-holds-all-streams.md)
 - [oversized-stripe-layout](bug-oversized-stripe-layout.md): a faulty proposer could exhaust memory
 - [refused-batch-halts-finality](bug-refused-batch-halts-finality.md)
 - [region-cut-reorders-transactions](bug-region-cut-reorders-transactions.md)
@@ -199,8 +208,10 @@ Bugs:
 
 Bugs:
 
+- [abandoned-refusals-starve-checks](bug-abandoned-refusals-starve-checks.md)
 - [brief-loss-slows-catch-up](bug-brief-loss-slows-catch-up.md)
 - [catch-up-limit-halves-at-each-lag](bug-catch-up-limit-halves-at-each-lag.md)
+- [check-queue-starves-light-client](bug-check-queue-starves-light-client.md)
 - [delay-step-starves-catch-up](bug-delay-step-starves-catch-up.md)
 - [distant-validator-never-rejoins](bug-distant-validator-never-rejoins.md)
 - [follower-forwards-starve-light-client](bug-follower-forwards-starve-light-client.md)
@@ -209,6 +220,7 @@ Bugs:
 - [jitter-or-policer-starves-catch-up](bug-jitter-or-policer-starves-catch-up.md)
 - [k7-catch-up-starves-under-load](bug-k7-catch-up-starves-under-load.md)
 - [lossy-udp-starves-catch-up](bug-lossy-udp-starves-catch-up.md)
+- [old-batch-starves-lookups](bug-old-batch-starves-lookups.md)
 - [region-never-catches-up-over-tcp](bug-region-never-catches-up-over-tcp.md)
 - [region-never-catches-up](bug-region-never-catches-up.md)
 - [repeated-pause-blocks-catch-up](bug-repeated-pause-blocks-catch-up.md)
@@ -394,11 +406,16 @@ Bugs:
 - [http-delivery](http-delivery.md)
 - [intake](intake.md): batches, lookups and the highest rate
 - [slow-clients](slow-clients.md)
+- [submission-owner](submission-owner.md): one owner for each submission
 
 Bugs:
 
+- [batch-continues-after-503](bug-batch-continues-after-503.md)
+- [batch-continues-after-overloaded](bug-batch-continues-after-overloaded.md)
+- [batch-refusal-hides-accepted](bug-batch-refusal-hides-accepted.md)
 - [block-cache-thrash](bug-block-cache-thrash.md)
 - [block-readers-refused](bug-block-readers-refused.md)
+- [busy-clients-take-request-memory](bug-busy-clients-take-request-memory.md)
 - [development-get-from-page](bug-development-get-from-page.md): a web page could read the diagnostics
 - [http2-burst-closes-connection](bug-http2-burst-closes-connection.md)
 - [http2-busy-connection-closed](bug-http2-busy-connection-closed.md)
@@ -412,7 +429,10 @@ Bugs:
 - [http2-upgrade-request-closes-connection](bug-http2-upgrade-request-closes-connection.md)
 - [light-client-refused](bug-light-client-refused.md): a client that held no memory got 429
 - [mass-resume-lag](bug-mass-resume-lag.md): subscribers that resumed together never caught up
+- [one-batch-blocks-submissions](bug-one-batch-blocks-submissions.md)
+- [refused-batch-becomes-final](bug-refused-batch-becomes-final.md)
 - [resend-search-collapse](bug-resend-search-collapse.md): resent old transactions only timed out
+- [small-batches-exceed-memory-bounds](bug-small-batches-exceed-memory-bounds.md)
 - [wait-ignores-timeout-on-disk-stall](bug-wait-ignores-timeout-on-disk-stall.md)
 
 ## Clients
@@ -439,6 +459,7 @@ Bugs:
 - [outcome-search-leaves-fast-endpoint](bug-outcome-search-leaves-fast-endpoint.md)
 - [padded-block-defeats-failover](bug-padded-block-defeats-failover.md)
 - [password-in-errors](bug-password-in-errors.md)
+- [rejection-reported-as-pruned](bug-rejection-reported-as-pruned.md)
 - [rust-follow-falls-behind](bug-rust-follow-falls-behind.md)
 - [rust-follow-hangs-on-comment-flood](bug-rust-follow-hangs-on-comment-flood.md)
 - [rust-hedge-delay-panic](bug-rust-hedge-delay-panic.md)
@@ -566,6 +587,7 @@ Bugs:
 - [independent-check-7](independent-check-7.md): the release of 0.5.0, and a halt that reordered transactions
 - [campaign-traffic](campaign-traffic.md): the campaign's second run: order, tiny payloads and loaded changes
 - [history-scenarios](history-scenarios.md): four gaps in the history check
+- [cost-of-the-safety-fixes](cost-of-the-safety-fixes.md): what the safety fixes cost together
 
 Bugs:
 

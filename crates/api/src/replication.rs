@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    budget::Reservation,
+    client_budget::Lease,
     error::{ApiError, ErrorCode, Result},
     ledger::ListenerGuard,
     replication_frames::{Content, FrameCursor},
@@ -42,7 +42,7 @@ pub(crate) struct ReplicationStream {
     /// The frames with blocks or an epoch that are partly sent.
     cursor: Option<FrameCursor>,
     changes: [watch::Receiver<()>; 3],
-    _guards: (Reservation, [ListenerGuard; 3]),
+    _guards: (Lease, [ListenerGuard; 3]),
 }
 
 impl ReplicationStream {
@@ -51,7 +51,10 @@ impl ReplicationStream {
             return Err(ErrorCode::InvalidRequest.with_message("from_height must be at least 1"));
         }
         Ok(Self {
-            _guards: (api.streams.reserve(1)?, Level::ALL.map(|level| api.ledger.add_listener(level))),
+            _guards: (
+                api.streams.lease_amount(client, 1)?,
+                Level::ALL.map(|level| api.ledger.add_listener(level)),
+            ),
             changes: Level::ALL.map(|level| api.waits.subscribe_stream(level)),
             block_height: request.from_height - 1,
             full_height: request.from_height - 1,

@@ -33,8 +33,8 @@ const MIN_CONNECTION_LIMIT: u64 = 64;
 const MAX_SHORT_REQUESTS: usize = 4096;
 /// Half of the connections above the limit, so that scrapes of a blocked protocol thread leave some for `/health/live`.
 const MAX_OVERFLOW_SCRAPES: usize = 16;
-/// Light clients may exceed `max_waits` by this fraction.
-const WAIT_RESERVE_DIVISOR: usize = 16;
+/// Light clients may exceed `max_waits` and `max_streams` by this fraction.
+const RESERVE_DIVISOR: usize = 16;
 /// Replay batches get this part of `max_response_bytes`, and documents the rest.
 const REPLAY_BYTES_DIVISOR: usize = 8;
 
@@ -58,7 +58,7 @@ pub(crate) struct ApiState {
     pub refusals: Arc<Budget>,
     /// Requests for the metrics that are served although `connections` or `requests` refused them.
     pub overflow_scrapes: Arc<Budget>,
-    pub streams: Arc<Budget>,
+    pub streams: Arc<ClientBudget>,
     pub open_waits: Arc<ClientBudget>,
     pub replays: Arc<Replays>,
     pub replication: Replication,
@@ -98,11 +98,15 @@ impl ApiState {
             get_descriptor_limit(),
             ledger.get_epoch_info().members.len(),
         );
-        let wait_reserve = limits.max_waits / WAIT_RESERVE_DIVISOR;
-        let open_waits =
-            ClientBudget::new("waits", limits.max_waits.saturating_add(wait_reserve), wait_reserve);
-        let request_limit =
-            limits.max_streams.saturating_add(open_waits.get_capacity()).saturating_add(MAX_SHORT_REQUESTS);
+        let [open_waits, streams] =
+            [("waits", limits.max_waits), ("streams", limits.max_streams)].map(|(unit, limit)| {
+                let reserve = limit / RESERVE_DIVISOR;
+                ClientBudget::new(unit, limit.saturating_add(reserve), reserve)
+            });
+        let request_limit = streams
+            .get_capacity()
+            .saturating_add(open_waits.get_capacity())
+            .saturating_add(MAX_SHORT_REQUESTS);
         let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
         Self {
             start_time_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
@@ -120,7 +124,7 @@ impl ApiState {
             requests_exhausted: Notify::new(),
             refusals: Budget::new("unread refusals", MAX_SHORT_REQUESTS),
             overflow_scrapes: Budget::new("scrapes above the limits", MAX_OVERFLOW_SCRAPES),
-            streams: Budget::new("streams", limits.max_streams),
+            streams,
             open_waits,
             replays: Replays::new(ledger.clone(), max_replay_bytes),
             replication: Replication::new(limits.max_connection_bytes),

@@ -11,14 +11,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use tiercert_types::{Height, Level};
+use tiercert_types::{ClientId, Height, Level};
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
 
 use crate::{
-    budget::Reservation,
+    client_budget::Lease,
     error::{ApiError, Result},
     json::{append_json, encode_event, join_events},
     ledger::ListenerGuard,
@@ -38,7 +38,7 @@ pub(crate) struct Subscriber {
     next_heartbeat: Instant,
     replay_cache: Option<Arc<ReplayCache>>,
     changes: watch::Receiver<()>,
-    _guards: (Reservation, ListenerGuard),
+    _guards: (Lease, ListenerGuard),
 }
 
 pub(crate) fn build_stream_response(body: Body) -> Response {
@@ -57,8 +57,13 @@ pub(crate) fn encode_error_event(error: &ApiError) -> Bytes {
 
 impl Subscriber {
     /// Starts at `first_height`, or else at the latest height. A validator that is not ready only replays.
-    pub fn new(api: Arc<ApiState>, level: Level, first_height: Option<Height>) -> Result<Self> {
-        let guards = (api.streams.reserve(1)?, api.ledger.add_listener(level));
+    pub fn new(
+        api: Arc<ApiState>,
+        client: ClientId,
+        level: Level,
+        first_height: Option<Height>,
+    ) -> Result<Self> {
+        let guards = (api.streams.lease_amount(client, 1)?, api.ledger.add_listener(level));
         let (changes, progress) = (api.waits.subscribe_stream(level), api.ledger.get_progress());
         let latest_height = progress.get_height(level);
         let next_height = first_height.unwrap_or(latest_height).max(Height(1));

@@ -3,13 +3,13 @@
 use std::num::NonZeroU64;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tiercert_types::{Epoch, EpochProof, Finality, Genesis, Height, Level};
+use tiercert_types::{ClientId, Epoch, EpochProof, Finality, Genesis, Height, Level};
 use utoipa::IntoParams;
 
 use super::support::{Api, LevelQuery, PathResult, QueryResult, allow_caching};
@@ -129,6 +129,7 @@ pub(super) async fn get_latest_finality(
             and at the end an `error` event with an `Error`")))]
 pub(super) async fn stream_finality(
     State(api): Api,
+    Extension(client): Extension<ClientId>,
     headers: HeaderMap,
     query: QueryResult<StreamQuery>,
 ) -> Result<Response> {
@@ -144,7 +145,7 @@ pub(super) async fn stream_finality(
             Some(height.saturating_add(1))
         }
     };
-    let subscriber = Subscriber::new(api, query.level.unwrap_or_default(), first_height)?;
+    let subscriber = Subscriber::new(api, client, query.level.unwrap_or_default(), first_height)?;
     Ok(build_stream_response(subscriber.into_body()))
 }
 

@@ -203,3 +203,14 @@ async fn client_that_holds_all_waits_leaves_some_for_a_light_one() {
     validator.save_block(None, &transactions);
     assert_eq!(request.await.unwrap().status, 200);
 }
+
+#[tokio::test]
+async fn client_that_holds_all_streams_leaves_some_for_a_light_one() {
+    let mut validator = Validator::start_with_limits(Limits { max_streams: 160, ..Limits::default() });
+    let build_stream = || crate::client::build_get("/v1/finality/stream");
+    let _streams = join_all((0..160).map(|_| validator.open_stream(build_stream()))).await;
+    validator.send(build_stream()).await.assert_error(429, "overloaded");
+    let mut stream = validator.open_stream(set_client(build_stream(), 1)).await;
+    validator.save_empty_blocks(1);
+    stream.expect_height(1).await;
+}
