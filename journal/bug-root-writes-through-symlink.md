@@ -10,7 +10,7 @@ For other directories, an atomic write follows only the links of root and of its
 **Rejected on paper.** Only the check of a link's owner: a path in the configuration needs no link. Refusing root, as `mark-restored` did: the manual has root run `set-address` and `keygen`.
 
 **Two faults of the first fix,** from another independent test by a model. With a key directory of root, `node` stayed root, and followed the service's links in the data directory. It now becomes the owner of that one.
-And a node of 0.5.0 that root ran in a directory which another user had created could no longer start. Root now keeps a node whose configuration and log are its own.
+And a node of 0.5.0 that root ran in a directory which another user had created could no longer start. Root now keeps a node whose configuration, data directory and log are its own. The log alone did not suffice: a third test renamed a file of root to `x.log`.
 `root_runs_a_node_as_the_owner_of_its_data_directory_unless_the_log_is_its_own` shows both.
 
 **Tests.** `root_writes_in_the_directory_of_the_service_with_its_rights` and `root_follows_no_link_of_the_service_outside_its_key_directory`. Both need root.

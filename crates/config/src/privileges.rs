@@ -37,17 +37,21 @@ pub fn switch_to_directory_owner(directory: &Path) -> Result<()> {
 }
 
 /// As [`switch_to_directory_owner`], for the directory of `config_path`. If that is root's, a command that `writes_data`
-/// becomes the owner of the data directory. Root keeps a node whose configuration and log are its own: no other user
-/// can create such files, so none has run that node.
+/// becomes the owner of the data directory. Root keeps a node whose configuration, data directory and log are its own.
+/// The log alone shows nothing, since the owner of a directory can rename root's files in it.
 pub fn switch_to_node_owner(config_path: &Path, writes_data: bool) -> Result<()> {
-    let is_file_of_root =
-        |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_file() && metadata.uid() == 0);
+    let belongs_to_root = |path: &Path| {
+        path.symlink_metadata().is_ok_and(|metadata| !metadata.is_symlink() && metadata.uid() == 0)
+    };
     // The command reports an invalid configuration, and must be the first to read a pipe.
     let config =
         (geteuid().is_root() && config_path.is_file()).then(|| NodeConfig::read(config_path).ok()).flatten();
-    let log_paths =
-        config.iter().flat_map(|config| list_paths(&config.data_dir, |name| name.ends_with(".log")));
-    if is_file_of_root(config_path) && log_paths.flatten().any(|path| is_file_of_root(&path)) {
+    let has_data_of_root = |NodeConfig { data_dir, .. }: &NodeConfig| {
+        let mut log_paths = list_paths(data_dir, |name| name.ends_with(".log")).into_iter().flatten();
+        belongs_to_root(&std::path::PathBuf::from_iter(data_dir.components()))
+            && log_paths.any(|path| belongs_to_root(&path))
+    };
+    if belongs_to_root(config_path) && config.as_ref().is_some_and(has_data_of_root) {
         return Ok(());
     }
     config_path.parent().map_or(Ok(()), switch_to_directory_owner)?;

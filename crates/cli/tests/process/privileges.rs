@@ -88,6 +88,7 @@ fn root_runs_a_node_as_the_owner_of_its_data_directory_unless_the_log_is_its_own
     lchown(workspace.get_path("0"), Some(0), None).unwrap();
     give_to_service(&workspace, "data");
     plant_link(&workspace, "data/heights.index");
+    fs::write(workspace.get_path("data/output.log"), "").unwrap();
     assert_refused(&workspace, "node --config 0/config.toml", "Permission denied");
 }
 
