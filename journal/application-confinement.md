@@ -17,11 +17,11 @@ Landlock does not stop a process with the capabilities that inspect or administe
 
 **A wrong guess.** The first version treated the entries beside the keys as a separate user would see them, and granted those that all may read. An independent test, by a model, had a child
 `chmod` a backup and exit, after which its successor read it. With `chmod 0` on the target of a key's link, the path no longer resolved and dropped out of the protected set. Now nothing beside the
-keys is granted unless the command names it, a path that cannot be resolved fails the start, and other nodes are looked for at each start of the child.
+keys is granted unless the command names it, a path that cannot be resolved fails the start, and other nodes are looked for at each start of the child. A second test found another node behind a link, and one whose parent directory was unlistable for a moment, so both are protected too.
 
 **What remains.** Landlock does not cover modes and timestamps, and the right to create the socket beside the keys extends to the data directory below. So a malicious application can
 still make its own node fail to open a file. Outside the shipped unit it can edit other files of its user, such as a shell's profile. `bench` does not confine, since its keys are temporary.
 
 **Cost.** A kernel with Landlock, a new `SystemCallFilter=` in the unit, and no `sudo` in `command`. The rules are built once for each start of the child.
 
-**Test.** `child_can_neither_read_the_secrets_nor_change_the_node` runs 29 attempts in a node's child.
+**Test.** `child_can_neither_read_the_secrets_nor_change_the_node` runs 30 attempts in a node's child.

@@ -145,32 +145,37 @@ fn list_possible_backups(
     let mut named_paths =
         BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors()).filter_map(locate));
     named_paths.extend(read_only.iter().cloned());
-    let mut entries = list_entries(directories)?;
-    entries.retain(|path| !named_paths.contains(path));
+    let mut entries = list_entries(directories.iter().map(PathBuf::as_path))?;
+    entries.retain(|path| !named_paths.contains(path) || directories.contains(path));
     Ok(entries)
 }
 
-fn list_entries(directories: &BTreeSet<PathBuf>) -> io::Result<Vec<PathBuf>> {
+/// A directory that cannot be listed stands for all its entries.
+fn list_entries<'a>(directories: impl IntoIterator<Item = &'a Path>) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for directory in directories {
-        for entry in fs::read_dir(directory)? {
-            paths.push(entry?.path());
+        match fs::read_dir(directory) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => paths.push(directory.to_owned()),
+            entries => paths.extend(entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?),
         }
     }
     Ok(paths)
 }
 
-/// Returns the directories beside `own_directories` that may have one of `file_names`.
-fn list_other_nodes(own_directories: &BTreeSet<PathBuf>, file_names: &[&str]) -> Vec<PathBuf> {
-    // `grant_complement` grants nothing in a directory that it cannot list either.
+/// Returns the directories beside `own_directories` that may have one of `file_names`, and the targets of such links.
+fn list_other_nodes(own_directories: &BTreeSet<PathBuf>, file_names: &[&str]) -> io::Result<Vec<PathBuf>> {
     let parents = BTreeSet::from_iter(own_directories.iter().filter_map(|directory| directory.parent()));
-    let siblings = parents.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
     let is_absent =
         |error: io::Error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
     let may_be_node = |path: &PathBuf| {
-        file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
+        parents.contains(path.as_path())
+            || file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
     };
-    siblings.filter(|path| !own_directories.contains(path) && may_be_node(path)).collect()
+    let mut paths = list_entries(parents.iter().copied())?;
+    paths.retain(may_be_node);
+    paths.extend(Vec::from_iter(paths.iter().filter_map(|path| path.canonicalize().ok())));
+    paths.retain(|path| !own_directories.contains(path));
+    Ok(paths)
 }
 
 /// Landlock does not stop a process that may administer the system, or inspect its memory.
@@ -211,7 +216,7 @@ impl Confinement {
         let backups = list_possible_backups(&own_directories, exceptions.words, &read_only)?;
         own_directories.extend(protected.iter().filter(|path| path.is_dir()).cloned());
         protected
-            .extend(backups.into_iter().chain(list_other_nodes(&own_directories, &self.node_file_names)));
+            .extend(backups.into_iter().chain(list_other_nodes(&own_directories, &self.node_file_names)?));
         grant_complement(&mut ruleset, Path::new("/"), &protected, read)?;
         // The application must not redirect the next grant of its state directory.
         protected.extend(read_only.into_iter().chain(resolve_paths(&[exceptions.state_directory.into()])?));
