@@ -69,7 +69,7 @@ impl Neighbours {
         if let QueryReason::CatchUp { parent } = reason
             && context.config.shares_host(sender)
         {
-            self.tree.record_member(sender, height, parent == Some(context.config.index), context);
+            self.tree.record_member(sender, height, parent, context);
             // Otherwise the whole host would ask the root.
             if self.tree.is_catching_up() {
                 return;
