@@ -151,6 +151,7 @@ Bugs:
 - [transport-large-messages](transport-large-messages.md)
 - [lane-memory](lane-memory.md): one cost for the memory of batches, and room for every cut
 - [lane-order](lane-order.md): order at every hop
+- [repetition-budget](repetition-budget.md): starved hosts, and a budget for hedges that is not merged
 
 Bugs:
 
@@ -162,6 +163,7 @@ Bugs:
 - [new-expiry-rejected-after-expired](bug-new-expiry-rejected-after-expired.md)
 - [one-client-holds-all-streams](bug-one-client-holds-all-streams.md)
 - [oversized-stripe-layout](bug-oversized-stripe-layout.md): a faulty proposer could exhaust memory
+- [proposer-drops-named-batch](bug-proposer-drops-named-batch.md)
 - [refused-batch-halts-finality](bug-refused-batch-halts-finality.md)
 - [region-cut-reorders-transactions](bug-region-cut-reorders-transactions.md)
 - [relayed-offers-censor-transactions](bug-relayed-offers-censor-transactions.md)
@@ -211,6 +213,7 @@ Bugs:
 - [abandoned-refusals-starve-checks](bug-abandoned-refusals-starve-checks.md)
 - [brief-loss-slows-catch-up](bug-brief-loss-slows-catch-up.md)
 - [catch-up-limit-halves-at-each-lag](bug-catch-up-limit-halves-at-each-lag.md)
+- [catch-up-pauses-in-each-epoch](bug-catch-up-pauses-in-each-epoch.md)
 - [check-queue-starves-light-client](bug-check-queue-starves-light-client.md)
 - [delay-step-starves-catch-up](bug-delay-step-starves-catch-up.md)
 - [distant-validator-never-rejoins](bug-distant-validator-never-rejoins.md)
@@ -226,6 +229,7 @@ Bugs:
 - [repeated-pause-blocks-catch-up](bug-repeated-pause-blocks-catch-up.md)
 - [restart-triggers-catch-up-limit](bug-restart-triggers-catch-up-limit.md)
 - [slow-host-root](bug-slow-host-root.md): a faulty validator could prolong its host's catch-up
+- [starved-host-never-catches-up](bug-starved-host-never-catches-up.md)
 
 ## Readiness and clocks
 

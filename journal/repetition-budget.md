@@ -8,7 +8,7 @@ The simulator now pauses groups of processes on a host (`Host::pause_and_run_us`
 
 ## The attempt
 
-It is commit 4ba11315, on the branch `starvation-budget`.
+It is commit 4ba11315, which is in the history of main, although its changes are not.
 
 - Lateness raises `hedge_us` to at most 750 ms while a budget lasts. Timely views repay hedges, and each hedge or late view beyond 8 doubles what lateness may add.
 - Repeated checks and merges of shares have a second budget, which full certificates repay.
