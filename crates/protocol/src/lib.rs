@@ -39,6 +39,7 @@ mod presigning;
 mod process_state;
 mod readiness;
 mod recovery;
+mod repetition_budget;
 mod routing;
 mod schedule;
 mod shutdown;

@@ -2,9 +2,13 @@
 //!
 //! `hedge_us` follows the measured time from a vote or share to its certificate. `local_us` follows the part of that
 //! which the network does not explain. Both also follow the time of this validator's own syncs, and the lateness of its
-//! timers.
+//! timers. Lateness raises `hedge_us` above half of `view_us` only once the [`RepetitionBudget`] is spent.
 
-use crate::{config::Config, topology::LARGE_SET_SIZE};
+use crate::{
+    config::Config,
+    repetition_budget::{Repetition, RepetitionBudget},
+    topology::LARGE_SET_SIZE,
+};
 
 /// For how long a peer counts as failed, at least, unless it shows that it works.
 pub const FAILURE_US: u64 = 60_000_000;
@@ -31,7 +35,7 @@ const SHARED_SYNC_LEAD_COUNT: u64 = 4;
 const SLOW_SYNC_COUNT: usize = 3;
 
 /// On a busy host every hop waits for a core, as long as this validator's timers are late. `hedge_us` and `local_us`
-/// allow for this many such waits. See `journal/simulated-hosts.md`.
+/// allow for up to this many such waits. See `journal/simulated-hosts.md`.
 const HEDGE_WAIT_COUNT: u64 = 16;
 const LOCAL_WAIT_COUNT: u64 = 4;
 /// No measurement raises `hedge_us` above this multiple of its least value, nor `local_us` above the second one. A pause
@@ -75,8 +79,13 @@ pub struct Timeouts {
     pub batch_us: u64,
     /// Between two pulls: 150 ms, growing like `hedge_us`.
     pub pull_us: u64,
-    /// Between two attempts to send a vote or share: 1.5 times the measured time, and at least 300 ms.
+    /// The unit of the waits for stored blocks: `pull_us`, as if the budget were unspent. The number of open requests
+    /// already bounds their repetitions.
+    pub fetch_us: u64,
+    /// Between two attempts to send a vote: 1.5 times the measured time, and at least 300 ms.
     pub hedge_us: u64,
+    /// Likewise for a share. It is longer while timers are late and the budget for shares is spent.
+    pub share_hedge_us: u64,
     /// For a request and its answer over a new connection: 1,100 ms.
     pub connect_us: u64,
     /// The term of the fallback collectors and mergers: 2,000 ms.
@@ -106,6 +115,9 @@ pub struct Timeouts {
     certificate_samples: Samples,
     sync_samples: Samples,
     lateness_samples: Samples,
+    repetitions: RepetitionBudget,
+    /// The monotonic time of the last proof of a new view.
+    proven_at_us: u64,
     /// The age of the outstanding sync if that is overdue, and otherwise 0.
     syncing_us: u64,
     /// What the pacemaker adds to the timeout of a view.
@@ -142,7 +154,9 @@ impl Timeouts {
             local_us: 0,
             batch_us: 0,
             pull_us: 0,
+            fetch_us: 0,
             hedge_us: 0,
+            share_hedge_us: 0,
             connect_us,
             survey_period_us: get_survey_period_us(config.parameters.max_delay_ms, config.validator_count),
             fallback_term_us: (7 * get_base_hedge_us(delay_us)).max(2_000_000),
@@ -162,6 +176,8 @@ impl Timeouts {
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
             lateness_samples: Samples::default(),
+            repetitions: RepetitionBudget::default(),
+            proven_at_us: 0,
             syncing_us: 0,
             view_slack_us: 0,
         };
@@ -173,6 +189,7 @@ impl Timeouts {
     pub fn continue_from(&mut self, previous: &Self) {
         (self.certificate_samples, self.sync_samples, self.lateness_samples) =
             (previous.certificate_samples, previous.sync_samples, previous.lateness_samples);
+        self.repetitions = previous.repetitions;
         self.apply_samples();
     }
 
@@ -197,6 +214,28 @@ impl Timeouts {
     /// which a longer timeout would prolong, so the timeout grows by at most half at a time.
     pub fn observe_certificate(&mut self, elapsed_us: u64) {
         self.certificate_samples.insert(elapsed_us.min(self.hedge_us));
+        self.apply_samples();
+    }
+
+    pub fn observe_hedge(&mut self, kind: Repetition, now_us: u64) {
+        self.repetitions.charge_hedge(kind, now_us, self.hedge_us);
+        self.apply_samples();
+    }
+
+    /// Takes the proof of a new view. If it comes in time, then a quorum is not as slow as this validator may be. A late one
+    /// causes pulls, probes and surveys, and is charged like a hedge.
+    pub fn observe_proof(&mut self, now_us: u64) {
+        let elapsed_us = now_us - std::mem::replace(&mut self.proven_at_us, now_us);
+        if elapsed_us <= self.block_interval_us + self.get_prompt_hedge_us() {
+            self.repetitions.record_progress(Repetition::Vote);
+        } else {
+            self.repetitions.charge_hedge(Repetition::Vote, now_us, self.hedge_us);
+        }
+        self.apply_samples();
+    }
+
+    pub fn observe_full_certificate(&mut self) {
+        self.repetitions.record_progress(Repetition::Share);
         self.apply_samples();
     }
 
@@ -296,23 +335,49 @@ impl Timeouts {
         (self.delay_us / 4).max(30_000)
     }
 
+    /// What the spent budget for shares adds to the wait for a check or a merge.
+    pub fn get_job_delay_us(&self) -> u64 {
+        self.share_hedge_us - self.hedge_us
+    }
+
     /// What slow processors and disks add to `local_us`.
     pub fn get_host_delay_us(&self) -> u64 {
         self.local_us - self.get_min_local_us()
     }
 
-    fn apply_samples(&mut self) {
+    /// The most to which lateness raises `hedge_us` within the budget: 750 ms, or half of the default `view_us`.
+    fn get_prompt_hedge_us(&self) -> u64 {
+        get_base_hedge_us(self.delay_us) * 5 / 2
+    }
+
+    /// The lateness of timers, as far as the timeouts allow for it at `backoff_level`.
+    fn get_lateness_us(&self, backoff_level: u64) -> u64 {
+        let max_us = (self.get_prompt_hedge_us() - get_base_hedge_us(self.delay_us)) / HEDGE_WAIT_COUNT;
+        self.lateness_samples.get_high_us().min(max_us << backoff_level)
+    }
+
+    fn compute_hedge_us(&self, lateness_us: u64) -> u64 {
         let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
         let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
-        let lateness_us = self.lateness_samples.get_high_us();
         let own_us =
             (base_us + HEDGE_WAIT_COUNT * lateness_us).max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
-        let certificate_us = self.certificate_samples.get_high_us();
-        self.hedge_us = (certificate_us * 3 / 2)
+        (self.certificate_samples.get_high_us() * 3 / 2)
             .clamp(base_us + 2 * sync_us, max_us)
             .max(own_us)
-            .min(MAX_OWN_SLOWDOWN * base_us);
+            .min(MAX_OWN_SLOWDOWN * base_us)
+    }
+
+    fn apply_samples(&mut self) {
+        let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
+        let certificate_us = self.certificate_samples.get_high_us();
+        let [vote_level, share_level] =
+            [Repetition::Vote, Repetition::Share].map(|kind| self.repetitions.get_backoff_level(kind));
+        let (lateness_us, prompt_lateness_us) = (self.get_lateness_us(vote_level), self.get_lateness_us(0));
+        self.hedge_us = self.compute_hedge_us(lateness_us);
+        // A check waits for a core in each of its time slices, and behind the checks of lower heights.
+        self.share_hedge_us = self.compute_hedge_us(lateness_us.max(prompt_lateness_us << share_level));
         self.pull_us = self.delay_us * self.hedge_us / base_us;
+        self.fetch_us = self.delay_us * self.compute_hedge_us(prompt_lateness_us) / base_us;
         self.local_us = self
             .get_min_local_us()
             .max(2 * sync_us)
@@ -326,6 +391,17 @@ impl Timeouts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pauses_lengthen_hedges_only_beyond_the_budget_and_never_the_catch_up() {
+        let mut timeouts = Timeouts::new(&Config::for_test(5));
+        for _ in 0..16 {
+            timeouts.observe_lateness(300_000);
+        }
+        assert_eq!((timeouts.hedge_us, timeouts.fetch_us), (timeouts.view_us / 2, 375_000));
+        (0..20).for_each(|index| timeouts.observe_hedge(Repetition::Vote, index * 10_000_000));
+        assert_eq!((timeouts.hedge_us, timeouts.fetch_us), (5_100_000, 375_000));
+    }
 
     /// The third highest sample is below `view_us`, so the samples are not reset.
     #[test]

@@ -291,6 +291,7 @@ impl Validator {
     fn apply_reports(&mut self) -> bool {
         let Self { context, outbox, budget, .. } = self;
         let (reports, now_us) = (outbox.take_reports(), context.now.monotonic_us);
+        outbox.take_hedges().into_iter().for_each(|kind| context.timeouts.observe_hedge(kind, now_us));
         for &(peer, report) in &reports {
             let (failures, is_peer) = (&mut context.failures, peer != context.config.index);
             match report {
@@ -505,6 +506,7 @@ impl Validator {
         }
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
             self.readiness.record_proof(&self.context);
+            self.context.timeouts.observe_proof(self.context.now.monotonic_us);
         }
         if let Some(elapsed_us) = self.overlay.get_elapsed_us(&statement, &self.context) {
             self.context.timeouts.view_slack_us = self.agreement.get_slack_us(&self.context);
@@ -533,6 +535,7 @@ impl Validator {
         if let Some(elapsed_us) = self.threshold.get_elapsed_us(proof.block_id, &self.context) {
             self.context.timeouts.observe_certificate(elapsed_us);
         }
+        self.context.timeouts.observe_full_certificate();
         self.overlay.forward_full(&proof, sender, &self.chain, &self.context, &mut self.outbox);
         self.chain.insert_full(proof);
     }

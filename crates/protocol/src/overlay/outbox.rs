@@ -17,6 +17,7 @@ use crate::{
     config::Config,
     interface::Output,
     message::{Message, VerifiedMessage},
+    repetition_budget::Repetition,
     silence::restrict_message,
     time::{Time, Timers},
 };
@@ -57,6 +58,7 @@ pub struct Outbox {
     /// The recipients of votes and shares, which now owe their certificates.
     contributions: Vec<(Goal, ValidatorIndex)>,
     is_overdue: bool,
+    hedges: Vec<Repetition>,
     /// Whether the validator sends only what [`restrict_message`] allows.
     pub is_silent: bool,
     pub commit_gate: CommitGate,
@@ -75,6 +77,7 @@ impl Outbox {
             reports: Vec::new(),
             contributions: Vec::new(),
             is_overdue: false,
+            hedges: Vec::new(),
             is_silent: false,
             commit_gate: CommitGate::default(),
             paused_peers: PausedPeers::default(),
@@ -204,6 +207,14 @@ impl Outbox {
     /// Reports a timeout, which has the candidates of all hops probed.
     pub fn report_overdue(&mut self) {
         self.is_overdue = true;
+    }
+
+    pub fn report_hedge(&mut self, kind: Repetition) {
+        self.hedges.push(kind);
+    }
+
+    pub fn take_hedges(&mut self) -> Vec<Repetition> {
+        std::mem::take(&mut self.hedges)
     }
 
     pub fn report_failure(&mut self, peer: ValidatorIndex, failure: Failure) {

@@ -7,6 +7,7 @@
 use tiercert_types::{ValidatorIndex, View};
 
 use super::{backoff::Backoff, context::Context, outbox::Outbox, routes::Route};
+use crate::repetition_budget::Repetition;
 
 #[derive(Default)]
 pub struct Transmission {
@@ -59,13 +60,20 @@ impl Transmission {
         outbox: &mut Outbox,
     ) -> Vec<ValidatorIndex> {
         if is_timed {
-            let (now_us, timeout_us) = (context.now.monotonic_us, context.timeouts.hedge_us);
-            let (started_at_us, backoff) = self.timer.get_or_insert((now_us, Backoff::default()));
+            let (kind, timeout_us) = match route {
+                Route::Checker | Route::Merger { .. } | Route::Coordinator { .. } | Route::Serial => {
+                    (Repetition::Share, context.timeouts.share_hedge_us)
+                }
+                Route::Combiner | Route::Aggregators { .. } => (Repetition::Vote, context.timeouts.hedge_us),
+            };
+            let (started_at_us, backoff) =
+                self.timer.get_or_insert((context.now.monotonic_us, Backoff::default()));
             if backoff.get_attempt_count() == 0 {
                 backoff.reschedule(*started_at_us + timeout_us);
             }
             if backoff.poll(timeout_us, &mut outbox.timers).is_some() {
                 outbox.report_overdue();
+                outbox.report_hedge(kind);
                 self.mark_changed();
             }
         }

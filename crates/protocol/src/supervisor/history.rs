@@ -21,8 +21,8 @@ use crate::{
 
 /// The least time between two copies of the certificates for one peer. It is below the shortest interval of its pulls.
 const REPETITION_INTERVAL_US: u64 = 50_000;
-/// The price of reading the start of an epoch, which has up to a few megabytes.
-const READ_US: u64 = 20_000;
+/// The price of a failed read of the start of an epoch, which may have had a few megabytes.
+const FAILED_READ_US: u64 = 20_000;
 /// The number of epochs whose last certificates stay in memory.
 const CACHED_EPOCH_COUNT: usize = 64;
 
@@ -35,7 +35,8 @@ struct Peer {
 
 pub struct HistoryServer {
     epochs: Arc<dyn EpochSource>,
-    last_proofs: BTreeMap<Epoch, FullProof>,
+    /// The most recently used one is the last.
+    last_proofs: VecDeque<(Epoch, FullProof)>,
     /// The senders since the last entry. The transport admits only the members of adjacent epochs.
     peers: BTreeMap<PeerId, Peer>,
     budget: Budget,
@@ -56,11 +57,24 @@ impl HistoryServer {
 
     fn cache_proof(&mut self, EpochStart { last_header, preliminary, full, .. }: &EpochStart) {
         if self.last_proofs.len() >= CACHED_EPOCH_COUNT {
-            self.last_proofs.pop_first();
+            self.last_proofs.pop_front();
         }
         let block_id = BlockId { height: last_header.get_height(), block_hash: last_header.compute_hash() };
         let proof = FullProof { preliminary: preliminary.clone(), full: full.clone(), block_id };
-        self.last_proofs.insert(last_header.get_epoch(), proof);
+        self.last_proofs.push_back((last_header.get_epoch(), proof));
+    }
+
+    /// Returns the last certificates of `epoch`. Reading them from the disk is a transfer of `account`.
+    fn load_proof(&mut self, epoch: Epoch, account: ValidatorIndex, now_us: u64) -> Option<FullProof> {
+        if let Some(index) = self.last_proofs.iter().rposition(|(cached, _)| *cached == epoch) {
+            self.last_proofs.make_contiguous()[index..].rotate_left(1);
+        } else if !self.budget.is_refused(Account::Transfers, account, now_us) {
+            let start = self.epochs.read_start(epoch + 1).inspect(|start| self.cache_proof(start));
+            let byte_count = start.and_then(|start| borsh::object_length(&start).ok());
+            let cost_us = byte_count.map_or(FAILED_READ_US, get_message_cost_us);
+            self.budget.charge_work(Account::Transfers, account, cost_us, now_us);
+        }
+        self.last_proofs.back().filter(|(cached, _)| *cached == epoch).map(|(_, proof)| proof.clone())
     }
 
     pub fn handle_message(&mut self, sender: PeerId, Envelope { epoch, payload }: Envelope, now_us: u64) {
@@ -70,13 +84,8 @@ impl HistoryServer {
         {
             return;
         }
-        let mut cost_us = 2 * get_message_cost_us(payload.len());
-        if !self.last_proofs.contains_key(&epoch) {
-            self.epochs.read_start(epoch + 1).inspect(|start| self.cache_proof(start));
-            cost_us += READ_US;
-        }
-        self.budget.charge_work(Account::Requests, account, cost_us, now_us);
-        let Some(proof) = self.last_proofs.get(&epoch) else { return };
+        self.budget.charge_work(Account::Requests, account, 2 * get_message_cost_us(payload.len()), now_us);
+        let Some(proof) = self.load_proof(epoch, account, now_us) else { return };
         let last_height = proof.block_id.height;
         let build_answer = |message: Message| Output::Send {
             recipients: vec![sender],
@@ -115,7 +124,7 @@ impl HistoryServer {
                 let repetition = &mut self.peers.get_mut(&sender).expect("sender was inserted").repetition;
                 if repetition.0 != epoch || repetition.1 <= now_us {
                     *repetition = (epoch, now_us + REPETITION_INTERVAL_US);
-                    self.outputs.push_back(build_answer(Message::Full(proof.clone())));
+                    self.outputs.push_back(build_answer(Message::Full(proof)));
                 }
             }
         }

@@ -3,6 +3,9 @@
 //! Only the root fetches from other hosts. Each validator derives the tree from the queries that it hears, and nobody
 //! agrees on it. Whoever gains nothing on the chain in a term, or too little in two, takes another root, by the clock that they share.
 //! Each change doubles the term, because the new root's blocks wait behind those of the old one. See `journal/catch-up.md`.
+//!
+//! Members whose terms ended differently use different orders, so their parents can form a cycle. Each query names its
+//! sender's parent, and the member of a cycle with the lowest index acts as its root.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,7 +67,7 @@ pub fn select_host_source(block_hash: Hash, attempt: u32, context: &Context) -> 
 struct Member {
     needed_height: Height,
     heard_at_us: u64,
-    is_child: bool,
+    parent: Option<ValidatorIndex>,
 }
 
 impl Member {
@@ -100,10 +103,10 @@ impl HostTree {
         &mut self,
         peer: ValidatorIndex,
         needed_height: Height,
-        is_child: bool,
+        parent: Option<ValidatorIndex>,
         context: &Context,
     ) {
-        self.members.insert(peer, Member { needed_height, heard_at_us: context.now.monotonic_us, is_child });
+        self.members.insert(peer, Member { needed_height, heard_at_us: context.now.monotonic_us, parent });
     }
 
     /// A parent can gain more than `MAX_PARENT_LAG` heights between two queries, and so seem to be behind its child.
@@ -170,7 +173,17 @@ impl HostTree {
         };
         let predecessors =
             Vec::from_iter(order.take_while(|&peer| peer != config.index).filter(is_candidate));
-        Some(predecessors[predecessors.len().checked_sub(1)? / FAN_OUT])
+        let parent = predecessors[predecessors.len().checked_sub(1)? / FAN_OUT];
+        (!self.is_cycle_root(parent, context)).then_some(parent)
+    }
+
+    /// Whether `parent` leads back to this validator, through members with higher indices only.
+    fn is_cycle_root(&self, parent: ValidatorIndex, context: &Context) -> bool {
+        let ancestors = std::iter::successors(Some(parent), |peer| {
+            self.members.get(peer).filter(|member| member.is_current(context))?.parent
+        });
+        let index = context.config.index;
+        ancestors.take(self.members.len() + 1).find(|&peer| peer <= index) == Some(index)
     }
 
     /// Iterates over the children that wait for a height up to `height`, each with that height.
@@ -181,7 +194,47 @@ impl HostTree {
     ) -> impl Iterator<Item = (ValidatorIndex, &mut Height)> {
         self.members.retain(|_, member| member.is_current(context));
         let members = self.members.iter_mut();
-        let children = members.filter(move |(_, member)| member.is_child && member.needed_height <= height);
+        let parent = Some(context.config.index);
+        let children =
+            members.filter(move |(_, member)| member.parent == parent && member.needed_height <= height);
         children.map(|(&peer, member)| (peer, &mut member.needed_height))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::config::Config;
+
+    /// Each member has another `offset`, as after terms that ended differently, and hears each query at once.
+    #[test]
+    fn every_member_reaches_a_root_whatever_the_offsets_are() {
+        const MEMBER_COUNT: usize = 12;
+        let contexts = Vec::from_iter(ValidatorIndex::iter_all(MEMBER_COUNT).map(|index| {
+            let config = Arc::into_inner(Config::for_test(MEMBER_COUNT)).expect("it has one owner");
+            Context::new(Arc::new(Config { index, ..config }), 0)
+        }));
+        for seed in 0..100 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let mut trees = [(); MEMBER_COUNT]
+                .map(|()| HostTree { offset: rng.random_range(0..MEMBER_COUNT), ..HostTree::default() });
+            let mut parents = [None; MEMBER_COUNT];
+            // The members learn of each other, then of their parents, and then of the roots.
+            for sender in ValidatorIndex::iter_all(MEMBER_COUNT).collect::<Vec<_>>().repeat(3) {
+                let index = sender.as_usize();
+                parents[index] = trees[index].find_parent(Height(1), &BTreeSet::new(), &contexts[index]);
+                for (tree, context) in
+                    trees.iter_mut().zip(&contexts).filter(|(_, context)| context.config.index != sender)
+                {
+                    tree.record_member(sender, Height(1), parents[index], context);
+                }
+            }
+            for parent in parents {
+                let mut ancestors = std::iter::successors(parent, |peer| parents[peer.as_usize()]);
+                assert!(ancestors.nth(MEMBER_COUNT).is_none(), "seed {seed} has a cycle: {parents:?}");
+            }
+        }
     }
 }

@@ -8,6 +8,8 @@ mod repair;
 mod stripe_pause;
 mod transfers;
 
+use std::ops::RangeInclusive;
+
 use tiercert_types::{Hash, Height, Statement, ValidatorIndex};
 
 use self::{
@@ -17,7 +19,7 @@ use self::{
     repair::Repair,
     stripe_pause::StripePause,
 };
-pub use self::{pending::ViewStatus, transfers::StoredBlock};
+pub use self::{neighbours::build_announcement, pending::ViewStatus, transfers::StoredBlock};
 use crate::{
     chain::Chain,
     log::Log,
@@ -85,6 +87,18 @@ impl Fetcher {
     /// A repair ignores it, since the peer may have the same damage without knowing, which is no sign of a slow link.
     pub fn handle_acknowledgement(&mut self, sender: ValidatorIndex, from_height: Height) {
         self.history.transfers.handle_acknowledgement(sender, from_height);
+    }
+
+    /// Takes an announcement, which also refuses a request for other heights.
+    pub fn handle_stored_heights(
+        &mut self,
+        sender: ValidatorIndex,
+        heights: RangeInclusive<Height>,
+        context: &Context,
+    ) {
+        self.history.transfers.handle_stored_heights(sender, &heights, context);
+        self.repair.transfers.handle_stored_heights(sender, &heights, context);
+        self.neighbours.handle_announcement(sender, heights, context);
     }
 
     pub fn take_next_block(&mut self, chain: &mut Chain, log: &Log) -> Option<StoredBlock> {

@@ -41,7 +41,7 @@ pub struct Neighbours {
 }
 
 /// The latest heights that can be read from the disk without a gap.
-fn build_announcement<C: Clone, F, B>(chain: &Chain, log: &Log) -> Message<C, F, B> {
+pub fn build_announcement<C: Clone, F, B>(chain: &Chain, log: &Log) -> Message<C, F, B> {
     Message::StoredHeights { first: chain.damage.get_first_readable_height(), last: log.get_synced_height() }
 }
 
@@ -69,7 +69,7 @@ impl Neighbours {
         if let QueryReason::CatchUp { parent } = reason
             && context.config.shares_host(sender)
         {
-            self.tree.record_member(sender, height, parent == Some(context.config.index), context);
+            self.tree.record_member(sender, height, parent, context);
             // Otherwise the whole host would ask the root.
             if self.tree.is_catching_up() {
                 return;
@@ -149,7 +149,8 @@ impl Neighbours {
 
     /// It is computed anew each time, so that it follows `local_us`.
     fn get_answer_deadline_us(&self, context: &Context) -> u64 {
-        self.first_query_at_us.map_or(0, |sent_at_us| sent_at_us + 2 * context.timeouts.local_us)
+        let answer_us = context.timeouts.local_us.min(context.timeouts.fetch_us);
+        self.first_query_at_us.map_or(0, |sent_at_us| sent_at_us + 2 * answer_us)
     }
 
     /// Sends a query if one is due, or if its `reason` has changed.

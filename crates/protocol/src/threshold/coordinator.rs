@@ -19,6 +19,7 @@ use crate::{
     keys::Verifier,
     message::{FullProof, MergeRequest, Message},
     overlay::{backoff::Backoff, context::Context, failures::Failure, outbox::Outbox, roles::LARGE_SET_SIZE},
+    repetition_budget::Repetition,
     time::Timers,
 };
 
@@ -78,6 +79,11 @@ pub struct Coordinator {
     is_auditing: bool,
 }
 
+/// For how long a merger of this region may trail the others before its work is repeated.
+fn get_merger_wait_us(context: &Context) -> u64 {
+    context.timeouts.local_us + context.timeouts.get_job_delay_us()
+}
+
 impl Coordinator {
     pub fn handle_held_shares(&mut self, merger: ValidatorIndex, owners: Bitmap) {
         self.held_shares.insert(merger, owners);
@@ -105,7 +111,7 @@ impl Coordinator {
         let sum_count = attempt.parts.values().filter(|(_, sum)| sum.is_some()).count();
         if attempt.is_local && 2 * sum_count >= attempt.parts.len() {
             let elapsed_us = context.now.monotonic_us - attempt.started_at_us;
-            let deadline_us = context.get_deadline_us(context.timeouts.local_us.max(3 * elapsed_us));
+            let deadline_us = context.get_deadline_us(get_merger_wait_us(context).max(3 * elapsed_us));
             attempt.timeout_at_us = attempt.timeout_at_us.min(deadline_us);
         }
     }
@@ -183,8 +189,8 @@ impl Coordinator {
         context: &Context,
         timers: &mut Timers,
     ) -> Option<(Assignment, bool)> {
-        let (local_us, latest) =
-            (context.timeouts.local_us, self.attempts.last().filter(|attempt| !attempt.is_expired));
+        let (wait_us, latest) =
+            (get_merger_wait_us(context), self.attempts.last().filter(|attempt| !attempt.is_expired));
         if std::mem::take(&mut self.is_changed) {
             let open = self.attempts.iter().filter(|attempt| attempt.is_reliable && !attempt.is_expired);
             let min_risk = open.map(|attempt| attempt.risk).min();
@@ -198,12 +204,12 @@ impl Coordinator {
                 self.has_safer_assignment = *risk > Risk::default()
                     && self.assign_parts(false, status, context).is_some_and(|other| other.risk < *risk);
             } else if self.backoff.is_none() && self.assign_parts(false, status, context).is_some() {
-                self.backoff = Some(Backoff::starting_at(context.get_deadline_us(local_us)));
+                self.backoff = Some(Backoff::starting_at(context.get_deadline_us(wait_us)));
             }
         }
         let is_due = match latest {
-            Some(attempt) => self.has_safer_assignment && timers.poll(attempt.started_at_us + local_us),
-            None => self.backoff.as_mut()?.poll(local_us, timers).is_some(),
+            Some(attempt) => self.has_safer_assignment && timers.poll(attempt.started_at_us + wait_us),
+            None => self.backoff.as_mut()?.poll(wait_us, timers).is_some(),
         };
         Some((is_due.then(|| self.assign_parts(false, status, context))??, false))
     }
@@ -225,6 +231,9 @@ impl Coordinator {
         let (config, timeouts) = (&context.config, &context.timeouts);
         // Substitutes may already allow a safer assignment than the reliable mergers.
         (self.has_safer_assignment, self.is_changed) = (false, true);
+        if self.attempt_count > 0 {
+            outbox.report_hedge(Repetition::Share);
+        }
         self.attempt_count += 1;
         let id = (context.now.wall_us as u32).wrapping_add(self.attempt_count);
         for (&merger, part) in &parts {
@@ -247,9 +256,11 @@ impl Coordinator {
             started_at_us: context.now.monotonic_us,
             is_local,
             is_expired: false,
-            timeout_at_us: outbox
-                .timers
-                .start(round_trip_us + timeouts.pull_us * u64::from(1 + self.attempt_count.min(8))),
+            timeout_at_us: outbox.timers.start(
+                round_trip_us
+                    + timeouts.get_job_delay_us()
+                    + timeouts.pull_us * u64::from(1 + self.attempt_count.min(8)),
+            ),
         });
     }
 

@@ -3,7 +3,9 @@
 //! The threads of a host take time slices in round-robin order. A slice of a protocol thread is computed at its start,
 //! while the simulation's clock runs ahead by the cost of each operation. So its outputs leave at the right times.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
+
+use rand::{Rng, RngExt};
 
 use super::{Event, Scheduled, Simulation};
 use crate::{Counters, HostConfig, MILLISECOND, ProcessId, SECOND, costs, network::Packet};
@@ -14,6 +16,8 @@ const SYNC_LATENCY_US: u64 = MILLISECOND;
 /// The time for which a sync delays the later ones.
 const SYNC_SERVICE_US: u64 = 80;
 const DISK_BYTES_PER_US: u64 = 2000;
+/// The processes of a host form this many groups, which pause independently, like the cores of a virtual machine.
+const PAUSE_GROUP_COUNT: usize = 8;
 
 pub(super) struct Thread {
     process: ProcessId,
@@ -31,6 +35,8 @@ pub struct Host {
     pub disk_bytes_per_us: u64,
     /// No time slice starts before this time.
     pub cpu_stalled_until_us: u64,
+    /// If set, each group of processes alternates between a pause and a run, of 0.5 to 1.5 times these durations.
+    pub pause_and_run_us: Option<(u64, u64)>,
     /// No sync starts before this time.
     pub disk_stalled_until_us: u64,
     /// Limits the blocks and transactions to other hosts, and likewise those from them. Other messages overtake them.
@@ -42,6 +48,10 @@ pub struct Host {
     idle_core_count: usize,
     run_queue: VecDeque<Thread>,
     disk_idle_at_us: u64,
+    /// The present or next run of each group.
+    runs_us: [Range<u64>; PAUSE_GROUP_COUNT],
+    /// The time of the last event that was scheduled for the end of a pause.
+    resume_at_us: u64,
 }
 
 fn scale_duration(duration_us: u64, factor: f64) -> u64 {
@@ -55,6 +65,7 @@ impl Host {
             disk_slowdown: 1.0,
             disk_bytes_per_us: DISK_BYTES_PER_US,
             cpu_stalled_until_us: 0,
+            pause_and_run_us: None,
             disk_stalled_until_us: 0,
             link_bytes_per_second: None,
             received_bytes: 0,
@@ -62,7 +73,20 @@ impl Host {
             idle_core_count: config.cores_per_host,
             run_queue: VecDeque::new(),
             disk_idle_at_us: 0,
+            runs_us: Default::default(),
+            resume_at_us: 0,
         }
+    }
+
+    /// Returns the first time from `now_us` on at which `group` is not paused.
+    fn find_run_start_us(&mut self, group: usize, now_us: u64, rng: &mut impl Rng) -> u64 {
+        let Some((pause_us, run_us)) = self.pause_and_run_us else { return now_us };
+        let range_us = &mut self.runs_us[group];
+        while range_us.end <= now_us {
+            let start_us = range_us.end + rng.random_range(pause_us / 2..=pause_us * 3 / 2);
+            *range_us = start_us..start_us + rng.random_range(run_us / 2..=run_us * 3 / 2);
+        }
+        range_us.start.max(now_us)
     }
 
     pub(crate) fn get_stall_end_us(&self) -> u64 {
@@ -133,7 +157,7 @@ impl Simulation {
             return self.push_scheduled(stalled_until_us, Scheduled::Host { host, preempted: None });
         }
         while self.hosts[host].idle_core_count > 0
-            && let Some(mut thread) = self.hosts[host].run_queue.pop_front()
+            && let Some(mut thread) = self.take_runnable_thread(host)
         {
             if !self.is_running(thread.process, thread.instance_id) {
                 continue;
@@ -152,6 +176,24 @@ impl Simulation {
             self.hosts[host].idle_core_count -= 1;
             self.push_scheduled(end_us, Scheduled::Host { host, preempted: Some(thread) });
         }
+    }
+
+    /// Takes the first thread that is not paused. If all are, the host runs again at the end of the first pause.
+    fn take_runnable_thread(&mut self, index: usize) -> Option<Thread> {
+        let (host_count, mut resume_at_us) = (self.hosts.len(), u64::MAX);
+        let host = &mut self.hosts[index];
+        for position in 0..host.run_queue.len() {
+            let group = host.run_queue[position].process / host_count % PAUSE_GROUP_COUNT;
+            resume_at_us = resume_at_us.min(host.find_run_start_us(group, self.now_us, &mut self.rng));
+            if resume_at_us == self.now_us {
+                return host.run_queue.remove(position);
+            }
+        }
+        if resume_at_us < u64::MAX && std::mem::replace(&mut host.resume_at_us, resume_at_us) != resume_at_us
+        {
+            self.push_scheduled(resume_at_us, Scheduled::Host { host: index, preempted: None });
+        }
+        None
     }
 
     /// Handles events until none is left or `end_us` has passed, and then advances the validator.

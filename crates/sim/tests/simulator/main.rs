@@ -57,6 +57,8 @@ mod slowness;
 mod small_hosts;
 mod small_regions;
 mod start;
+mod starved_hosts;
+mod stored_history;
 mod support;
 mod survey_floods;
 mod system_data;
