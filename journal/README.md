@@ -592,6 +592,7 @@ Bugs:
 - [campaign-traffic](campaign-traffic.md): the campaign's second run: order, tiny payloads and loaded changes
 - [history-scenarios](history-scenarios.md): four gaps in the history check
 - [cost-of-the-safety-fixes](cost-of-the-safety-fixes.md): what the safety fixes cost together
+- [independent-check-8](independent-check-8.md): eighth independent check
 
 Bugs:
 
