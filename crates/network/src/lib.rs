@@ -189,6 +189,11 @@ impl Network {
         self.engine.borrow().get_peer_versions(peer)
     }
 
+    /// Sets whether this node answers [`Self::ping_peer`]. Initially it does not.
+    pub fn set_availability(&self, is_available: bool) {
+        self.engine.borrow_mut().is_available = is_available;
+    }
+
     /// Asks the event loop of `peer` for an answer, if it is connected. The ping leaves with the next flush.
     pub fn ping_peer(&self, peer: PeerId) {
         self.engine.borrow_mut().ping_peer(peer)

@@ -6,8 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tiercert_api::Ledger;
 use tiercert_network::Network;
-use tiercert_types::{EpochInfo, PeerId, ValidatorIndex};
+use tiercert_types::{ApplicationState, EpochInfo, PeerId, ValidatorIndex};
 
 /// In a larger set, a node connects to a sample of this size.
 const MAX_PEER_COUNT: usize = 40;
@@ -19,7 +20,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Connections {
     /// Whether this node has reached enough of the next set.
     pub has_reached_quorum: bool,
-    /// The peers that it dials, and that do not answer now.
+    /// The peers that it dials, and that do not answer now. A peer whose application is not ready does not answer.
     pub unreachable_peers: Vec<PeerId>,
 }
 
@@ -57,16 +58,20 @@ impl NextPeers {
         Self { draft, peers, reached_peers: HashSet::new(), required_count, ping_at: Instant::now() }
     }
 
-    pub fn poll_connections(&mut self, network: &Network) -> Connections {
+    pub fn poll_connections(&mut self, network: &Network, ledger: &Ledger) -> Connections {
         if self.ping_at <= Instant::now() {
             self.ping_at = Instant::now() + PING_INTERVAL;
+            let application = ledger.get_status().application;
+            network
+                .set_availability(application.is_none_or(|status| status.state == ApplicationState::Ready));
             self.peers.iter().for_each(|&peer| network.ping_peer(peer));
             network.flush();
         }
         let timeout = PING_TIMEOUT + Duration::from_millis(2 * self.draft.parameters.max_delay_ms);
-        let (connected_peers, unreachable_peers): (Vec<_>, _) =
-            self.peers.iter().partition(|&&peer| network.is_responsive(peer, timeout));
-        self.reached_peers.extend(connected_peers);
+        let peers = self.peers.iter().copied();
+        let unreachable_peers = peers.clone().filter(|&peer| !network.is_responsive(peer, timeout)).collect();
+        // A connection suffices, so that a change can replace validators while applications are failing.
+        self.reached_peers.extend(peers.filter(|&peer| network.get_peer_versions(peer).is_some()));
         Connections { has_reached_quorum: self.reached_peers.len() >= self.required_count, unreachable_peers }
     }
 }

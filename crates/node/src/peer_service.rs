@@ -5,6 +5,7 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
+use tiercert_api::Ledger;
 use tiercert_client::Endpoints;
 use tiercert_config::NodeConfig;
 use tiercert_crypto::TransportSecret;
@@ -34,6 +35,7 @@ pub struct PeerService {
     pub gateway: Arc<GatewayClient>,
     gateway_server: Arc<GatewayServer>,
     pub faults: Faults,
+    ledger: Arc<Ledger>,
     addresses: PeerAddresses,
     listen_port: Option<u16>,
     previous: Option<Arc<EpochInfo>>,
@@ -90,6 +92,7 @@ impl PeerService {
             gateway: GatewayClient::new(completions.clone()),
             gateway_server: GatewayServer::new(chain_id, own_api, runtime, completions.clone()),
             faults: node.config.development.faults.clone(),
+            ledger: node.ledger.clone(),
             listen_port: node.config.listen_address.map(|address| address.port()),
             previous: None,
             current: current.clone(),
@@ -173,7 +176,7 @@ impl PeerService {
             self.apply_persistent_peers();
         }
         if let Some(next) = &mut self.next {
-            let connections = next.poll_connections(&self.network);
+            let connections = next.poll_connections(&self.network, &self.ledger);
             epochs.ceremony.set_connections(&next.draft, connections);
         }
         let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;

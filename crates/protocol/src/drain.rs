@@ -31,7 +31,7 @@ use crate::{
     message::{Message, Progress},
     overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
     process_state::DrainStatus,
-    recovery::Surveys,
+    recovery::{Surveys, VotingAbility},
     shutdown::RoleRelease,
     timeouts::Timeouts,
 };
@@ -399,15 +399,26 @@ impl Drain {
                 }
                 self.quorum.check_signers(context.config.threshold)?;
                 if let Some(next_quorum) = &self.next_quorum {
-                    // The first proofs of the trial can hold votes that a peer cast before its own trial began.
-                    let is_voting = |peer| {
-                        self.quorum.has_signed_since(peer, started_at_us + duration_us / 2)
-                            || service.surveys.get_signed_time_us(peer, context) > Some(started_at_us)
+                    let get_ability = |peer| {
+                        let is_surveyed =
+                            service.surveys.get_signed_time_us(peer, context) > Some(started_at_us);
+                        // Only a survey shows that an application is ready.
+                        let lacks_application = context.config.initial_app_height.is_some()
+                            && (!is_surveyed
+                                || service.surveys.get_voters_without_application().contains(peer));
+                        // The first proofs of the trial can hold votes that a peer cast before its own trial began.
+                        match is_surveyed
+                            || self.quorum.has_signed_since(peer, started_at_us + duration_us / 2)
+                        {
+                            false => VotingAbility::Nothing,
+                            true if lacks_application => VotingAbility::BlocksOnly,
+                            true => VotingAbility::Everything,
+                        }
                     };
                     next_quorum.check_attesters(
                         context.config.index,
                         first_height + block_count / 2,
-                        is_voting,
+                        get_ability,
                     )?;
                 }
                 Phase::Finishing { last_height: chain.get_preliminary_height() }

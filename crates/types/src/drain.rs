@@ -39,7 +39,8 @@ pub enum DrainError {
     UnreliablePeer { peer: ValidatorIndex },
     #[error(
         "a running change has this validator's attestation, and could begin the next epoch with {running_count} running \
-         validators, where finality needs {threshold}: start the stopped ones, or finish or replace the change"
+         validators, where finality needs {threshold}: start the stopped ones, repair any application that is not \
+         ready, or finish or replace the change"
     )]
     NextQuorumAtRisk { running_count: usize, threshold: usize },
     #[error(

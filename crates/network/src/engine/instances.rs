@@ -21,6 +21,9 @@ use crate::{
     settings::ParameterValues,
 };
 
+/// The number of every [`Engine::ping_peer`]. The pings that tell processes apart begin at 1, and are always answered.
+const AVAILABILITY_PING: u64 = 0;
+
 /// What one connection has shown about the process at its other end.
 #[derive(Default)]
 pub struct Instance {
@@ -75,12 +78,12 @@ impl Engine {
         dialed.into_iter().for_each(|id| self.close_connection(id));
     }
 
-    /// It repeats the number of the last ping, so that the answer changes no verdict on two processes.
+    /// A peer without a connection misses the ping, so a new connection alone does not make it responsive.
     pub fn ping_peer(&mut self, id: PeerId) {
         let Some(&peer) = self.slots.get(&id) else { return };
-        let Some(connection) = self.find_primary(peer) else { return };
         self.peers[peer].pinged_at.get_or_insert_with(Instant::now);
-        self.connections[connection].queue_control(Control::Ping(self.peers[peer].last_ping));
+        let Some(connection) = self.find_primary(peer) else { return };
+        self.connections[connection].queue_control(Control::Ping(AVAILABILITY_PING));
         self.schedule_write(peer);
     }
 
@@ -89,8 +92,18 @@ impl Engine {
             && self.peers[self.slots[&id]].pinged_at.is_none_or(|time| time.elapsed() < timeout)
     }
 
+    pub(super) fn handle_ping(&mut self, id: SocketId, peer: PeerSlot, number: u64) {
+        if self.is_available || number != AVAILABILITY_PING {
+            self.connections[id].queue_control(Control::Pong(number));
+            self.schedule_write(peer);
+        }
+    }
+
     pub(super) fn handle_pong(&mut self, id: SocketId, peer: PeerSlot, number: u64) {
-        self.peers[peer].pinged_at = None;
+        if number == AVAILABILITY_PING {
+            self.peers[peer].pinged_at = None;
+            return;
+        }
         self.connections[id].instance.answered_ping = number;
         let last_ping = self.peers[peer].last_ping;
         let ids =

@@ -233,6 +233,8 @@ pub struct Engine {
     warnings: WarningLimiter,
     tls: TlsContext,
     pub shaper: Shaper,
+    /// Whether this node answers [`Engine::ping_peer`].
+    pub is_available: bool,
     pub waker: Waker,
     /// Whether `waker` was used since the last wait. Any poll may collect its readiness, which is reported once.
     is_woken: bool,
@@ -314,6 +316,7 @@ impl Engine {
             warnings: WarningLimiter::default(),
             tls,
             shaper,
+            is_available: false,
             resolver: Resolver::new(waker.clone()),
             waker,
             is_woken: false,

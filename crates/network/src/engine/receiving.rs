@@ -173,10 +173,7 @@ impl Engine {
                 Some(Frame::Control(Control::DuplicateKey(report))) => {
                     self.warn_of_own_duplicate_key(from, report)
                 }
-                Some(Frame::Control(Control::Ping(number))) => {
-                    connection.queue_control(Control::Pong(number));
-                    self.schedule_write(from);
-                }
+                Some(Frame::Control(Control::Ping(number))) => self.handle_ping(id, from, number),
                 Some(Frame::Control(Control::Probe(race_id))) => {
                     connection.queue_control(Control::ProbeReply(race_id));
                     self.datagrams.handle_stream_probe(id, Instant::now());

@@ -192,3 +192,31 @@ async fn queue_limits_and_timeouts_follow_the_settings() {
     assert_eq!(cluster.get_statistics(0).dropped_messages, 0);
     cluster.run_until(|cluster| cluster.count_connections() == [0, 0]).await;
 }
+
+#[tokio::test]
+async fn a_connected_peer_answers_pings_only_while_it_is_available() {
+    let mut cluster = Cluster::start_all(2);
+    cluster.connect_nodes(0, 1).await;
+    let is_answered = |cluster: &Cluster| cluster.nodes[0].network.is_responsive(get_id(1), Duration::ZERO);
+    for is_available in [true, false, true] {
+        cluster.nodes[1].network.set_availability(is_available);
+        cluster.nodes[0].network.ping_peer(get_id(1));
+        cluster.nodes[0].network.flush();
+        match is_available {
+            true => cluster.run_until(is_answered).await,
+            false => {
+                // A message on the same stream follows the ping, and the reply follows any pong.
+                for (sender, recipient) in [(0, 1), (1, 0)] {
+                    let message_count = cluster.get_payloads(recipient).len();
+                    cluster.nodes[sender].network.send(
+                        get_id(recipient as u32),
+                        "after".into(),
+                        Priority::Stored,
+                    );
+                    cluster.wait_for_messages(recipient, message_count + 1).await;
+                }
+                assert!(!is_answered(&cluster));
+            }
+        }
+    }
+}

@@ -206,6 +206,8 @@ impl Driver<'_> {
                 Some(command) = channels.control_commands.recv() => self.handle_control_command(command),
                 Some(completion) = channels.completions.recv() => self.handle_completion(completion),
                 _ = stall_timer.tick(), if self.standby.is_some() => {
+                    // The application can fail while no block arrives.
+                    self.standby.iter_mut().for_each(|standby| drop(standby.service.poll_change()));
                     let height = Some(self.node.reader.get_tip_height());
                     if std::mem::replace(&mut previous_height, height) == height
                         && self.follower.get_not_ready_reason().is_some()

@@ -3,11 +3,13 @@
 //! An attestation never expires, so a change can end the epoch after an attester has stopped. Invariant: at least t' of
 //! the attesters are not drained. A silent validator does not attest, and the trial that began last counts every other
 //! drained attester as absent. A stalled change thus still permits `min_attestations - t'` stops.
+//!
+//! Results need t' applications, so an attester whose application is not ready is absent too.
 
 use tiercert_dkg::{NextMember, NextSet};
 use tiercert_types::{DrainError, Height, PeerId, ValidatorIndex};
 
-use crate::interface::CeremonyUpdate;
+use crate::{interface::CeremonyUpdate, recovery::VotingAbility};
 
 pub struct NextQuorum {
     next_set: NextSet,
@@ -24,12 +26,12 @@ impl NextQuorum {
     }
 
     /// The attestations that were sent before the trial are final at `settled_height`. While the ceremony is below it,
-    /// any member may have attested. `is_voting` is whether a peer has voted since the trial began.
+    /// any member may have attested. `get_ability` returns what a peer has shown since the trial began.
     pub fn check_attesters(
         &self,
         own_index: ValidatorIndex,
         settled_height: Height,
-        is_voting: impl Fn(ValidatorIndex) -> bool,
+        get_ability: impl Fn(ValidatorIndex) -> VotingAbility,
     ) -> Result<(), DrainError> {
         let NextSet { ref members, min_attestations, threshold } = self.next_set;
         let may_have_attested = |member: &&NextMember| member.has_attested || self.height < settled_height;
@@ -38,11 +40,16 @@ impl NextQuorum {
             return Ok(());
         }
         let is_absent = |member: &&NextMember| match member.present_index {
-            Some(index) => index == own_index || !is_voting(index),
+            Some(index) => index == own_index || get_ability(index) != VotingAbility::Everything,
             None => self.unreachable_peers.contains(&member.peer_id),
         };
-        let attester_count =
-            min_attestations.max(members.iter().filter(|member| member.has_attested).count());
+        // Unlike a joiner, a present member attests without a ready application, so it can supply a missing attestation.
+        let non_attesters = members.iter().filter(|member| !may_have_attested(member));
+        let blocks_only_count = non_attesters
+            .filter(|member| member.present_index.map(&get_ability) == Some(VotingAbility::BlocksOnly))
+            .count();
+        let attester_count = (min_attestations.saturating_sub(blocks_only_count))
+            .max(members.iter().filter(|member| member.has_attested).count());
         let running_count = attester_count.saturating_sub(attesters.filter(is_absent).count());
         match running_count >= threshold {
             true => Ok(()),

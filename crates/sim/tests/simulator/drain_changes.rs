@@ -5,7 +5,7 @@ use tiercert_protocol::{CeremonyUpdate, Input};
 use tiercert_sim::{Config, Violation};
 use tiercert_types::DrainError;
 
-use crate::{drain_operator::Operator, support::*};
+use crate::{drain_operator::Operator, executions::stop_applications, support::*};
 
 /// Above every height that these simulations reach.
 const CURRENT_HEIGHT: usize = 1000;
@@ -14,6 +14,15 @@ const AT_RISK: Result<(), DrainError> = Err(DrainError::NextQuorumAtRisk { runni
 /// Seven validators change to 0 to 3 and the joiners 7 and 8, so t stays 5. The ceremony is at `height` or just after
 /// the attestations, which `offline_nodes` omit.
 fn start_operator(
+    offline_nodes: &[usize],
+    unreachable_nodes: &[usize],
+    height: usize,
+) -> Result<Operator, Violation> {
+    start_operator_with_config(Config::new(7), offline_nodes, unreachable_nodes, height)
+}
+
+fn start_operator_with_config(
+    config: Config,
     offline_nodes: &[usize],
     unreachable_nodes: &[usize],
     height: usize,
@@ -31,7 +40,7 @@ fn start_operator(
     let unreachable_peers = Vec::from_iter(unreachable_nodes.iter().map(|&node| {
         members.iter().find(|member| member.vote_key == cluster.nodes[node].entry.vote_key).unwrap().peer_id
     }));
-    let mut simulation = start_cluster(Config::new(7))?;
+    let mut simulation = start_cluster(config)?;
     for process in 0..7 {
         let unreachable_peers = unreachable_peers.clone();
         let update = CeremonyUpdate { filter: filter.clone(), own_chunks: Vec::new(), unreachable_peers };
@@ -71,5 +80,18 @@ fn joiner_that_stopped_after_its_attestation_counts_as_absent() -> TestResult {
 fn ceremony_that_lags_counts_every_member_as_an_attester() -> TestResult {
     let mut operator = start_operator(&[3], &[7], 0)?;
     assert_eq!(operator.drain_validator(3)?, AT_RISK);
+    Ok(())
+}
+
+#[test]
+fn member_without_application_counts_as_absent_before_and_after_its_attestation() -> TestResult {
+    for offline_node in [8, 3] {
+        let config = Config { initial_app_height: Some(100), ..Config::new(7) };
+        let mut operator = start_operator_with_config(config, &[offline_node], &[], CURRENT_HEIGHT)?;
+        stop_applications(&mut operator.simulation, [3]);
+        assert_eq!(operator.drain_validator(0)?, AT_RISK);
+        // The validator that needs maintenance can have it.
+        assert_eq!(operator.drain_validator(3)?, Ok(()));
+    }
     Ok(())
 }

@@ -33,7 +33,7 @@ fn restart_applications(
     processes.into_iter().for_each(|process| simulation.restart_application(process, behavior));
 }
 
-fn stop_applications(simulation: &mut Simulation, processes: impl IntoIterator<Item = ProcessId>) {
+pub fn stop_applications(simulation: &mut Simulation, processes: impl IntoIterator<Item = ProcessId>) {
     restart_applications(
         simulation,
         processes,

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use tiercert_types::{Role, ValidatorIndex};
 
 use super::chain::Chain;
-use crate::support::wait_for;
+use crate::support::{EXECUTABLE, wait_for};
 
 #[test]
 fn replacing_approval_succeeds_only_once_it_is_final() {
@@ -83,12 +83,50 @@ fn drain_counts_a_frozen_joiner_as_absent() {
     chain.approve_change(&[0, 4, 5, 6], "");
     chain.wait_for_missing_attestations(1);
     chain.send_signal(4, Signal::STOP);
+    assert_next_set_fails_drain(&chain);
+}
+
+fn assert_next_set_fails_drain(chain: &Chain) {
     // On a busy machine, a trial can also fail for its rate.
     wait_for("the refusal for the next set", || {
         let mut command = chain.workspace.spawn("drain --config node-0/config.toml");
         command.assert_exit(1, "");
         command.read_stderr().contains("with 2 running validators, where finality needs 3").then_some(())
     });
+}
+
+#[test]
+fn drain_counts_a_joiner_without_application_as_absent() {
+    let mut chain = Chain::new();
+    let application_genesis = r#"{"chain_id": "ledger", "app_state": {"accounts": []}}"#;
+    std::fs::write(chain.workspace.get_path("app.json"), application_genesis).unwrap();
+    chain.create_genesis("--block-interval-ms 200 --application-genesis app.json");
+    (4..7).for_each(|node| chain.generate_keys(node, ""));
+    let command = format!("{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}}");
+    for node in 0..7 {
+        let options = match node {
+            0..4 => format!("--share shares/share-{node}.key"),
+            _ => format!("--upstream {}", chain.get_url(1)),
+        };
+        chain.initialize_node(node, &format!("--application-genesis app.json {options}"));
+        chain.set_application_command(node, &command);
+        chain.spawn_nodes(&[node]);
+    }
+    chain.wait_for_members();
+    chain.wait_until_ready(6, Role::Follower);
+    chain.workspace.run_until_success("drain --config node-6/config.toml");
+    chain.approve_change(&[0, 4, 5, 6], "");
+    chain.wait_for_missing_attestations(1);
+    chain.kill_nodes(&[4]);
+    chain.edit_file(4, "config.toml", |text| text.replace(&command, "sleep 600"));
+    chain.spawn_nodes(&[4]);
+    chain.wait_for_change(4, |status| status.change.is_some());
+    assert_next_set_fails_drain(&chain);
+
+    chain.kill_nodes(&[4]);
+    chain.edit_file(4, "config.toml", |text| text.replace("sleep 600", &command));
+    chain.spawn_nodes(&[4]);
+    chain.workspace.run_until_success("drain --config node-0/config.toml");
 }
 
 #[test]
