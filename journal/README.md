@@ -261,6 +261,7 @@ Bugs:
 
 Bugs:
 
+- [drain-counts-attester-without-application](bug-drain-counts-attester-without-application.md)
 - [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
 - [drain-repeats-old-result](bug-drain-repeats-old-result.md)
 - [drain-timeout-uses-genesis-delay](bug-drain-timeout-uses-genesis-delay.md)
