@@ -18,9 +18,12 @@
 **Test.** `overload_of_short_lifetimes_is_refused_and_does_not_expire` in `crates/sim/tests/simulator/selection.rs`.
 
 **Still open: the first moment of a sudden overload.** The script's clients fill every window within milliseconds, before any region sees the batches of another.
-It now loses 2,703 of 45,921 instead of 22,392 of 66,232, and none that was sent after its first 10 s instead of 13,881. It still fails its limit of 1%.
-`sudden_overload_of_all_lanes_is_refused_and_does_not_expire` is expected to fail. A sample of the lane's ids now shows how many entry validators share it, which
-with a margin of 50% fixed that case for one region. Assuming that all validators start at once would refuse ordinary bursts on chains with long slots.
+`sudden_overload_of_all_lanes_is_refused_and_does_not_expire` and its counterpart for one lane are expected to fail.
+
+**An attempt that was undone.** Commit 9a985593 sampled the lane's ids to find how many entry validators share it, with a margin of 50%. That fixed the case of one lane, and the script
+lost 2,703 of 45,921 instead of 22,392 of 66,232. But the sample was a ratio of counts that multiplied bytes. An independent test, by a model, then had 80% of a light client's transactions refused beside an
+overload at other validators, where 0.5.0 refused none. `light_client_is_not_refused_beside_an_overload_at_other_validators` covers that. The script was not measured again after the undo.
+Assuming that all validators start at once would refuse ordinary bursts on chains with long slots.
 The next attempt should defer a submission with a short lifetime for one delay, until the other lanes are known.
 
-**Cost.** The prediction has a margin of 50%, so a transaction may get 429 that would just have fitted. The test still fills over 84% of the blocks. It remains a prediction, and does not know the gas of final blocks.
+**Cost.** The prediction has a margin of 40%, so a transaction may get 429 that would just have fitted: 4 to 9% of a load of 85% that moves between validators, with lifetimes of seven intervals. The test still fills over 84% of the blocks. It remains a prediction, and does not know the gas of final blocks.

@@ -8,6 +8,6 @@
 within one round of queries for each member. Three rounds were a wrong guess: the test found a cycle that needs more. If its lowest member runs 0.5.0, it lasts until the term ends, as before. A fixed order with exclusions has no cycle either, but a slow root would then never become a leaf, so it was not built.
 
 **Tests:** `every_member_reaches_a_root_whatever_the_offsets_are`, and `starved_host_catches_up_after_a_stall`. From 10 to 20 s after a stall, that simulated host was not ready for 100% of the time with 68e0e4c2,
-and now for 2% at the median of 4 seeds and 17% at worst. The script on real processes was not run with this change alone.
+and now for 2% at the median of 4 seeds and 17% at worst. On real processes the script still fails: that host was ready for 12 and 55% of the time, against a limit of 60%.
 
 **Cost.** One walk along the parents in each poll of a catch-up, not measured. No message is added or changed.

@@ -22,5 +22,6 @@ None forked the chain. The flood, the halt in `serial` mode and the fixed execut
 | Draining, secrets and roles | 8 | `drain` counted a frozen joiner as running |
 | Lanes | 2 | A proposer dropped the batch that its own cut named |
 | The answers to those | 5 | `drain` counted an attester with a hung application |
+| Catch-up, and the last change of the lanes | 3 | Admission refused a light client, so that part was undone. A starved host still stays behind on real processes |
 
 A fix's own tests found none of these. Every round of testing found something, the last one included.

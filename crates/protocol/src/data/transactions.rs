@@ -77,7 +77,12 @@ impl Transactions {
     /// Fails if the backlog of the lanes fills all blocks until the expiry of `entry`. Unlike the latest time to finality, that
     /// shows an overload at its start.
     fn check_expiry(&self, entry: &Entry, context: &Context) -> Result<(), Refusal> {
-        let slot_time_ms = self.lanes.backlog.predict_slot_time_ms(&self.pool, self.max_work, context);
+        let slot_time_ms = self.lanes.backlog.predict_slot_time_ms(
+            &self.pool,
+            self.lanes.intake.count_untaken(),
+            self.max_work,
+            context,
+        );
         if slot_time_ms > Some(entry.transaction.expires_at_ms) { Err(Refusal::Overloaded) } else { Ok(()) }
     }
 

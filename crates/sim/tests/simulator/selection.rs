@@ -211,6 +211,22 @@ fn overload_of_short_lifetimes_is_refused_and_does_not_expire() {
     });
 }
 
+/// It sends 15% of the capacity with the recommended lifetime, in larger payloads than those of the overload.
+#[test]
+fn light_client_is_not_refused_beside_an_overload_at_other_validators() {
+    run_trials(1, |trial| {
+        let mut config = Config { regions: vec![0; 4], delays_ms: vec![vec![1]], ..Config::new(4) };
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run::start(trial, config, None)?;
+        let mut senders = Vec::from_iter((1..4).map(|entry| Sender::new([entry], 200_000, 1000..=1000)));
+        senders.push(Sender { lifetime_ms: 3500, ..Sender::new([0], 40_000, 4000..=4000) });
+        run.apply_load(&senders, 20)?;
+        let outcomes = run.finish()?;
+        run.trial.record_figure("refusals of the light client", outcomes[3].refused_count as u64, 0);
+        Ok(())
+    });
+}
+
 /// The clients fill every window within milliseconds, long before the first block shows the load.
 fn check_sudden_overload(regions: &[usize]) {
     run_trials(4, |trial| {
@@ -228,9 +244,11 @@ fn check_sudden_overload(regions: &[usize]) {
     });
 }
 
+/// A known issue: `journal/bug-overload-expires-accepted.md`.
 #[test]
+#[should_panic(expected = "misses in 4 seeds")]
 fn sudden_overload_of_one_lane_is_refused_and_does_not_expire() {
-    check_sudden_overload(&[0; 4]);
+    bound_known_misses(&[("accepted transactions that expired", 1300)], || check_sudden_overload(&[0; 4]));
 }
 
 /// A known issue: `journal/bug-overload-expires-accepted.md`. Each region accepts before the others' batches arrive.

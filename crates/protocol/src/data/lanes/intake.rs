@@ -138,6 +138,11 @@ impl Intake {
         self.source
     }
 
+    /// The number of entries for which the source has sent no receipt.
+    pub fn count_untaken(&self) -> usize {
+        self.stream.unsent.len() + self.stream.untaken_weights.len()
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.stream.unsent.is_empty()
     }

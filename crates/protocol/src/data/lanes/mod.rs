@@ -264,7 +264,7 @@ impl Lanes {
     /// Chooses the source for the transactions of `pool`, and measures the backlog before them.
     pub fn update_source(&mut self, pool: &Pool, max_work: Work, context: &Context, outbox: &mut Outbox) {
         self.intake.update_source(pool, (&self.store, &self.cuts), context, outbox);
-        self.backlog.measure_lanes((&self.store, pool), self.intake.get_source(), max_work, context);
+        self.backlog.measure_lanes(&self.store, self.intake.get_source(), max_work, context);
     }
 
     /// Sends the transactions of `pool` to their source, and as a source passes on those of the entry validators.
