@@ -40,4 +40,4 @@ transaction of a batch rose from 2 to about 4 us, and its peak memory at 77,000 
 **What remains.** An upstream of 0.5.0 may refuse what it has passed on. A URL that balances over several nodes breaks the prefix rule, and so does a faulty upstream.
 
 **A test whose premise ended.** `validator_and_follower_accept_a_prefix_of_a_batch_that_exceeds_the_window` relied on one batch overflowing the validator's queue of waiting submissions. A follower now forwards
-at most a block at a time, so it accepted each batch whole within 0.9 s. The test's blocks now take 1 s in place of 200 ms, which puts the batch beyond the wait of 2 s. Its assertions are unchanged.
+at most a block at a time, so it accepted each batch whole within 0.9 s. The test's blocks now take 1 s in place of 200 ms, which puts the batch beyond the wait of 2 s. Its assertions are unchanged, and a model that had not written the change judged it as strict.

@@ -102,7 +102,7 @@ fn validator_and_follower_accept_a_prefix_of_a_batch_that_exceeds_the_window() {
     let follower_port = PortRange::reserve(1, None).unwrap();
     let cluster = TestCluster::start_with(4, |spec| {
         spec.parameters.max_block_bytes = 128 << 10;
-        // A follower forwards a batch in parts, and refuses only what waits for over 2 s. Nine large payloads need five blocks.
+        // A follower forwards a batch in parts, and refuses what waits for over 2 s. Nine large payloads need five blocks.
         spec.block_interval_ms = 1000;
         spec.add_local_followers([follower_port.get_port(0)]);
     });
