@@ -8,6 +8,7 @@ import { readFile } from "node:fs/promises";
 import { after, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium, type Page } from "playwright-core";
+import { computeChainId } from "../../src/genesis.js";
 import { endpoints, genesis, SUBMIT_TIMEOUT_MS, validators } from "../support/cluster.js";
 import { startServer } from "../support/endpoints.js";
 
@@ -43,8 +44,10 @@ test("a page of another origin submits, follows and proves outcomes", { timeout 
   const page = await openPage(context);
   // Credentials add a header that the validator must allow.
   const urls = endpoints.map((url) => url.replace("//", "//user:password@"));
+  const otherGenesis = { ...genesis, genesis_time_ms: genesis.genesis_time_ms + 1 };
+  otherGenesis.chain_id = computeChainId(otherGenesis);
   const result = await page.evaluate(
-    async ([genesis, urls, timeoutMs]) => {
+    async ([genesis, otherGenesis, urls, timeoutMs]) => {
       const client = new tiercert.Client(genesis, urls);
       const transaction = client.createTransaction("68656c6c6f");
       const { finality, index } = (await client.submit(transaction, "saved", timeoutMs)).value;
@@ -57,9 +60,7 @@ test("a page of another origin submits, follows and proves outcomes", { timeout 
       for (const expires_at_ms of [transaction.expires_at_ms, pastMs, pastMs + 3_600_000]) {
         outcomes.push((await client.getOutcome({ ...transaction, expires_at_ms })).value.outcome);
       }
-      // Without `share_width`, the client cannot notice that the chain id is not its genesis's.
-      const { share_width: _, ...uncheckedGenesis } = genesis;
-      const otherClient = new tiercert.Client({ ...uncheckedGenesis, chain_id: "bb".repeat(32) }, urls);
+      const otherClient = new tiercert.Client(otherGenesis, urls);
       return {
         payload: (await client.getTransactions(finality)).value[index]?.payload,
         heights,
@@ -70,7 +71,7 @@ test("a page of another origin submits, follows and proves outcomes", { timeout 
         chainError: await otherClient.submit(client.createTransaction("00")).catch((error) => error.message),
       };
     },
-    [genesis, urls, SUBMIT_TIMEOUT_MS] as const,
+    [genesis, otherGenesis, urls, SUBMIT_TIMEOUT_MS] as const,
   );
   const { chainError, ...rest } = result;
   assert.deepEqual(rest, {
@@ -79,7 +80,7 @@ test("a page of another origin submits, follows and proves outcomes", { timeout 
     outcomes: ["included", "never_included", "pending"],
     lateError: "NeverIncludedError",
   });
-  for (const text of ["wrong_chain", genesis.chain_id, "bb".repeat(32)])
+  for (const text of ["wrong_chain", genesis.chain_id, otherGenesis.chain_id])
     assert.match(chainError, new RegExp(text));
 });
 
