@@ -1,6 +1,6 @@
 //! The summary of a run as text.
 
-use tiercert_report::results::{Footprint, Percentiles, Summary};
+use tiercert_report::results::{Footprint, Percentiles, Summary, TransactionTrace};
 use tiercert_types::Level;
 
 const LAST_ROUND_COUNT: usize = 10;
@@ -113,7 +113,19 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         Some(format!("{} {:.0}/{:.0}", stage.name, stage.since_slot_ms.p50?, stage.since_slot_ms.p99?))
     });
     lines.push(format!("stages (p50/p99 ms since the slot): {}", stages.collect::<Vec<_>>().join(", ")));
+    lines.extend(summary.transaction_trace.as_ref().map(format_transaction_trace));
     lines
+}
+
+fn format_transaction_trace(TransactionTrace { typical, slowest, .. }: &TransactionTrace) -> String {
+    let steps = [
+        ("next slot", typical.next_slot_ms, slowest.next_slot_ms),
+        ("later slots", typical.later_slots_ms, slowest.later_slots_ms),
+        ("round", typical.round_ms, slowest.round_ms),
+        ("proof", typical.proof_ms, slowest.proof_ms),
+    ];
+    let steps = steps.map(|(name, typical_ms, slowest_ms)| format!("{name} {typical_ms:.0}/{slowest_ms:.0}"));
+    format!("a proven transaction (typical/slowest 1%, ms): {}", steps.join(", "))
 }
 
 fn list_load_lines(summary: &Summary) -> Vec<String> {

@@ -68,6 +68,8 @@ pub struct Summary {
     pub expectations: Vec<Expectation>,
     /// The stages of a block in order, as the observers' validators traced them.
     pub stages: Vec<Stage>,
+    /// `None` if no transaction completed, and in a summary of version 0.5.0 or earlier.
+    pub transaction_trace: Option<TransactionTrace>,
     pub faults: Vec<FaultOutcome>,
     pub outages: Vec<Outage>,
     /// Validator processes that ended although the harness had not killed them.
@@ -244,6 +246,30 @@ pub struct Transactions {
     pub throughput_mbit_s: Option<f64>,
     /// The highest such rate during a burst that lies within the warm-up.
     pub best_warmup_throughput_mbit_s: Option<f64>,
+}
+
+/// The mean durations of the consecutive steps of some transactions. Their sum is the mean latency.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionSteps {
+    /// From the scheduled time to the next slot.
+    pub next_slot_ms: f64,
+    /// From there to the slot of the transaction's block.
+    pub later_slots_ms: f64,
+    /// Until the first observer in the sender's region has verified that block at level full.
+    pub round_ms: f64,
+    /// Until the sender has verified its own proof.
+    pub proof_ms: f64,
+}
+
+/// Where the time of the measured transactions with a proof went. It omits refusals and timeouts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransactionTrace {
+    pub sample_count: usize,
+    pub all: TransactionSteps,
+    /// Those between the 45th and the 55th percentile of the latency.
+    pub typical: TransactionSteps,
+    /// The slowest 1%.
+    pub slowest: TransactionSteps,
 }
 
 /// The transactions of the measured batches. `scheduled = completed + refused + timed_out`.

@@ -10,6 +10,7 @@ mod network;
 mod ranking;
 mod resources;
 mod subscribers;
+mod transaction_steps;
 mod transactions;
 
 use std::path::Path;
@@ -77,6 +78,7 @@ pub fn summarize(recording: &Recording) -> Summary {
         unverified: list_unverified_promises(recording),
         expectations: Vec::new(),
         stages: latency::summarize_stages(recording),
+        transaction_trace: transaction_steps::trace_transactions(recording),
         faults: faults::summarize_faults(recording),
         outages: faults::summarize_outages(recording, &streams),
         unexpected_exits: Vec::new(),

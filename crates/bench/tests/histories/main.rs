@@ -10,6 +10,7 @@ mod files;
 mod limits;
 mod refusals;
 mod support;
+mod transaction_steps;
 
 use std::path::Path;
 
