@@ -15,7 +15,7 @@ use prometheus_client::{
 use serde::Serialize;
 use tiercert_types::{
     ApplicationState, ApplicationStatus, EpochInfo, Level, NotReadyReason, Role, State, Status,
-    development::{FollowerStatistics, PeerPath, Statistics, TransportStatistics},
+    development::{FollowerStatistics, LaneStatistics, PeerPath, Statistics, TransportStatistics},
 };
 
 use crate::{error::ErrorCode, retention::PruningLimit, state::ApiState};
@@ -56,6 +56,7 @@ pub(crate) fn encode_metrics(api: &ApiState, statistics: Option<&Statistics>) ->
         match &statistics.follower {
             Some(follower) => register_follower(own_registry, follower),
             None => {
+                register_lane(own_registry, &statistics.lane);
                 register_transport(own_registry, &statistics.transport);
                 register_paths(own_registry, &statistics.transport.paths, &api.ledger.get_epoch_info());
             }
@@ -247,6 +248,30 @@ fn register_follower(registry: &mut Registry, follower: &FollowerStatistics) {
     registry.register("upstream_current", "1 for the upstream that serves the replication stream", current);
     let byte_count = ConstCounter::new(follower.received_bytes);
     registry.register("upstream_received_bytes", "Bytes of replication streams received", byte_count);
+}
+
+fn register_lane(registry: &mut Registry, lane: &LaneStatistics) {
+    let modes = [("offers", lane.is_offering.into()), ("batches", lane.is_batching.into())];
+    let help = "1 for the way in which this source passes on transactions";
+    registry.register("lane_mode", help, build_gauges("mode", modes));
+    register_gauges(
+        registry,
+        [
+            ("lane_limited", "Whether proposers take only what a quorum holds", lane.is_limited.into()),
+            ("lane_window_bytes", "The limit on batches that no quorum has acknowledged", lane.window_bytes),
+        ],
+    );
+    let help = "Time until a quorum had acknowledged the latest batch";
+    registry.register("lane_round_trip_seconds", help, ConstGauge::new(lane.round_trip_us as f64 / 1e6));
+    for (name, help, value) in [
+        ("lane_transactions", "Transactions received as a source", lane.received_transactions),
+        ("lane_batches", "Batches sent", lane.batches),
+        ("lane_limited_batches", "Batches sent while the lane was limited", lane.limited_batches),
+        ("lane_missed_slots", "Final blocks that lacked a transaction received in time", lane.missed_slots),
+        ("lane_missed_transactions", "Those transactions, once for each block", lane.missed_transactions),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
 }
 
 fn register_transport(registry: &mut Registry, transport: &TransportStatistics) {

@@ -476,6 +476,7 @@ impl Validator {
             signature_checks: self.verifier.get_check_count(),
             max_backlog: self.max_backlog,
             pool_transactions: self.transactions.get_count() as u64,
+            lane: self.transactions.lanes.get_statistics(&self.context),
             max_block_amplification: self.proposals.max_amplification,
             ..Statistics::default()
         };

@@ -151,6 +151,9 @@ pub struct Statistics {
     /// Only the metrics show it.
     #[serde(skip)]
     pub transport: TransportStatistics,
+    /// Only the metrics show it.
+    #[serde(skip)]
+    pub lane: LaneStatistics,
     /// Only the metrics show it, and only on a follower.
     #[serde(skip)]
     pub follower: Option<FollowerStatistics>,
@@ -159,6 +162,25 @@ pub struct Statistics {
     pub disk_bytes_written: u64,
     pub syncs: u64,
     pub sync_wait_us: u64,
+}
+
+/// The lane whose source this validator is. The counters start again with each epoch.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LaneStatistics {
+    /// Both are false unless transactions have lately arrived.
+    pub is_offering: bool,
+    pub is_batching: bool,
+    pub is_limited: bool,
+    pub window_bytes: u64,
+    /// The time until a quorum had acknowledged the latest batch.
+    pub round_trip_us: u64,
+    pub received_transactions: u64,
+    pub batches: u64,
+    pub limited_batches: u64,
+    /// The final blocks that lacked a transaction which the fastest path would have brought to their proposer by the slot.
+    pub missed_slots: u64,
+    /// Those transactions, once for each such block.
+    pub missed_transactions: u64,
 }
 
 /// The paths to the connected validators.

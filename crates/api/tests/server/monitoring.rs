@@ -38,6 +38,8 @@ async fn metrics_report_the_ledger_the_protocol_and_refusals() {
         (r#"tiercert_http_errors_total{code="not_found"}"#, 1.0),
         ("tiercert_combine_backlog", 1.0),
         ("tiercert_shares_rejected_total", 7.0),
+        (r#"tiercert_lane_mode{mode="batches"}"#, 1.0),
+        ("tiercert_lane_missed_transactions_total", 8.0),
     ] {
         assert_eq!(validator.get_metric(series).await, Some(expected), "{series}");
     }

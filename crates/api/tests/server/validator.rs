@@ -17,7 +17,9 @@ use tiercert_storage::Writer;
 use tiercert_types::{
     EpochStart, FinalBlock, Hash, Health, Height, Level, NotReadyReason, Record, Refusal, Slot, State,
     Transaction, TransactionIndex, ValidatorIndex,
-    development::{BlockTrace, Diagnostics, Faults, PeerPath, Statistics, TransportStatistics},
+    development::{
+        BlockTrace, Diagnostics, Faults, LaneStatistics, PeerPath, Statistics, TransportStatistics,
+    },
     replication::NonceReceipt,
 };
 use tokio::sync::{mpsc, oneshot};
@@ -76,6 +78,11 @@ impl Protocol {
                     other_version_handshakes: 6,
                     duplicate_key_validators: vec![1],
                     transport: build_transport_statistics(),
+                    lane: LaneStatistics {
+                        is_batching: true,
+                        missed_transactions: 8,
+                        ..LaneStatistics::default()
+                    },
                     ..Default::default()
                 };
                 let traces = vec![BlockTrace { full_us: Some(5), ..Default::default() }];

@@ -36,6 +36,10 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
         self.total_bytes
     }
 
+    pub fn count_items(&self) -> usize {
+        self.flows.values().map(|state| state.items.len()).sum()
+    }
+
     /// The number of flows that have an item.
     pub fn get_flow_count(&self) -> usize {
         self.active_flow_count

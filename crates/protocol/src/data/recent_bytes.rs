@@ -22,6 +22,12 @@ impl RecentBytes {
         }
     }
 
+    /// The additions that still count after the monotonic `time_us`.
+    pub fn sum_bytes_at(&self, time_us: u64) -> usize {
+        let additions = self.additions.iter().rev().take_while(|&&(until_us, _)| until_us > time_us);
+        additions.map(|(_, byte_count)| byte_count).sum()
+    }
+
     pub fn sum_bytes(&mut self, context: &Context) -> usize {
         while let Some((_, byte_count)) =
             self.additions.pop_front_if(|(until_us, _)| *until_us <= context.now.monotonic_us)

@@ -48,8 +48,8 @@ impl Lanes {
                 if needs_receipt {
                     self.source.queue.request_receipt(sender, segment.stream_id, context);
                 }
-                let (byte_count, waste_us) = self.source.queue.insert_segment(sender, segment, context);
-                self.source.record_received_bytes(byte_count, context);
+                let (amounts, waste_us) = self.source.queue.insert_segment(sender, segment, context);
+                self.source.record_received(amounts, context);
                 self.needs_pass = true;
                 return waste_us;
             }

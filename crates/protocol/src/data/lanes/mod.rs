@@ -25,6 +25,7 @@ mod failover;
 mod inbox;
 mod intake;
 mod messages;
+mod misses;
 mod offers;
 mod payload;
 mod publisher;
@@ -40,7 +41,7 @@ mod window;
 use std::collections::BTreeSet;
 
 use tiercert_consensus::is_includable;
-use tiercert_types::{Block, Transaction, ValidatorIndex, View};
+use tiercert_types::{Block, Transaction, ValidatorIndex, View, development::LaneStatistics};
 
 pub use self::selection::Selection;
 use self::{
@@ -174,6 +175,10 @@ impl Lanes {
         (SYSTEM_BODY_COUNT * body_bytes).min(context.config.parameters.max_block_bytes)
     }
 
+    pub fn get_statistics(&self, context: &Context) -> LaneStatistics {
+        self.source.get_statistics(context)
+    }
+
     /// What the lane of this validator's source holds and no final block has.
     pub fn sum_open_work(&self) -> Work {
         self.intake
@@ -185,12 +190,7 @@ impl Lanes {
     pub fn record_final(&mut self, block: &Block, chain: &Chain, context: &Context) {
         self.store.settle_batches(block, chain, context);
         self.intake.record_final(block, &self.store, context);
-        self.source.record_final(
-            (block.body.len() - block.get_system_data().len(), block.transaction_ids.len()),
-            context.config.slots.get_time_ms(block.header.slot),
-            chain,
-            context,
-        );
+        self.source.record_final(block, &self.store, chain, context);
         self.inbox.remove_old_streams(chain);
     }
 

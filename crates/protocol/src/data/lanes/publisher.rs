@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tiercert_types::{ValidatorIndex, View};
+use tiercert_types::{ValidatorIndex, View, development::LaneStatistics};
 
 use super::{acknowledger::uses_combiners, payload::encode_payload, store::Store, window::Window};
 use crate::{
@@ -42,12 +42,28 @@ pub struct Publisher {
     reported: (View, Sequence, Sequence),
     /// The monotonic time of the last repeated announcement.
     announced_at_us: u64,
+    batch_count: u64,
+    limited_batch_count: u64,
 }
 
 impl Publisher {
     pub fn new(signer: Signer) -> Self {
         let (window, last_sequence, limited_tip, reported, announced_at_us) = Default::default();
-        Self { window, signer, last_sequence, limited_tip, reported, announced_at_us }
+        Self {
+            window,
+            signer,
+            last_sequence,
+            limited_tip,
+            reported,
+            announced_at_us,
+            batch_count: 0,
+            limited_batch_count: 0,
+        }
+    }
+
+    pub fn fill_statistics(&self, statistics: &mut LaneStatistics, context: &Context) {
+        (statistics.batches, statistics.limited_batches) = (self.batch_count, self.limited_batch_count);
+        self.window.fill_statistics(statistics, context);
     }
 
     pub fn compute_full_batch_bytes(&self, context: &Context) -> usize {
@@ -152,6 +168,8 @@ impl Publisher {
             transits: transits.iter().map(|transit| [transit.via, transit.destination]).collect(),
             absent: Some(context.failures.get_absent().clone()).filter(|absent| !absent.is_empty()),
         };
+        self.batch_count += 1;
+        self.limited_batch_count += u64::from(header.is_limited);
         let signed = Arc::new(self.signer.sign_batch(header, config.epoch));
         let mut assembly = Assembly::for_batch(signed.clone(), &store.spreads, context);
         assembly.start_upload(stripes, context, outbox);

@@ -51,6 +51,10 @@ impl Queue {
         self.entries.get_total_bytes()
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.entries.count_items()
+    }
+
     /// Returns `None` for a late message of an earlier stream. A lower id is new only after a pause, which a restart with a
     /// corrected clock implies.
     fn find_stream(
@@ -77,13 +81,13 @@ impl Queue {
         }
     }
 
-    /// Returns the encoded size of the new entries, and the price of the entries of `sender` that have been dropped.
+    /// Returns the encoded size and the number of the new entries, and the price of the entries of `sender` that have been dropped.
     pub fn insert_segment(
         &mut self,
         sender: ValidatorIndex,
         segment: Segment,
         context: &Context,
-    ) -> (usize, u64) {
+    ) -> ((usize, usize), u64) {
         // Half of the memory is reserved in equal parts, so that no sender displaces another.
         let half_bytes = BLOCK_COUNT * context.config.parameters.max_block_bytes / 2;
         let reserved_bytes = half_bytes / context.config.validator_count;
@@ -91,15 +95,15 @@ impl Queue {
         let room_bytes = half_bytes.saturating_sub(self.entries.get_total_bytes()).max(own_room_bytes);
         let (stream_id, mut waste_us) = (segment.stream_id, self.waste_us.remove(&sender).unwrap_or(0));
         let Some(stream) = self.find_stream(sender, stream_id, context) else {
-            return (0, waste_us + sum_cost_us(&segment.entries));
+            return ((0, 0), waste_us + sum_cost_us(&segment.entries));
         };
         let room_bytes = if stream.receiver.is_next(&segment) { room_bytes } else { reserved_bytes };
         let entries = stream.receiver.insert_segment(segment, room_bytes, &mut waste_us);
-        let byte_count = entries.iter().map(|entry| entry.transaction.get_encoded_size()).sum();
+        let amounts = (entries.iter().map(|entry| entry.transaction.get_encoded_size()).sum(), entries.len());
         for entry in entries {
             self.entries.push(sender, get_memory_bytes(&entry), (stream_id, entry));
         }
-        (byte_count, waste_us)
+        (amounts, waste_us)
     }
 
     pub fn record_dropped(&mut self, sender: ValidatorIndex, entry: &LaneEntry) {

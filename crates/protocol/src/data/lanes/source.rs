@@ -3,11 +3,12 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tiercert_types::{Hash, IdHasher, MAX_BLOCK_EXPIRY_MS, View};
+use tiercert_types::{Block, Hash, IdHasher, MAX_BLOCK_EXPIRY_MS, View, development::LaneStatistics};
 
 use super::{
     INITIAL_INLINE_BYTES,
     closing::find_closing,
+    misses::Misses,
     offers::Offers,
     publisher::{MAX_BATCH_BYTES, Publisher, scale_to_batch},
     queue::Queue,
@@ -77,6 +78,7 @@ pub struct Source {
     closed_view: View,
     /// The monotonic time of the last batch.
     sealed_at_us: u64,
+    misses: Misses,
 }
 
 impl Source {
@@ -102,21 +104,31 @@ impl Source {
             closing_view,
             closed_view,
             sealed_at_us,
+            misses: Misses::default(),
         }
     }
 
-    pub fn record_received_bytes(&mut self, byte_count: usize, context: &Context) {
+    pub fn record_received(&mut self, (byte_count, entry_count): (usize, usize), context: &Context) {
         self.received_bytes.add_bytes(byte_count, context.timeouts.block_interval_us, context);
+        self.misses.record_received(entry_count, context);
     }
 
-    /// Removes the offered entries that are final or expired, after a final block of `body_bytes` at `slot_time_ms`.
-    pub fn record_final(
-        &mut self,
-        (body_bytes, transaction_count): (usize, usize),
-        slot_time_ms: u64,
-        chain: &Chain,
-        context: &Context,
-    ) {
+    pub fn get_statistics(&self, context: &Context) -> LaneStatistics {
+        let is_active = self.misses.has_recent_entries(context);
+        let mut statistics = LaneStatistics {
+            is_offering: is_active && self.is_offering,
+            is_batching: is_active && !self.is_offering,
+            ..self.misses.statistics.clone()
+        };
+        self.publisher.fill_statistics(&mut statistics, context);
+        statistics
+    }
+
+    /// Removes the offered entries that the final `block` holds or has outlived. `store` must have settled its batches.
+    pub fn record_final(&mut self, block: &Block, store: &Store, chain: &Chain, context: &Context) {
+        let (body_bytes, transaction_count) =
+            (block.body.len() - block.get_system_data().len(), block.transaction_ids.len());
+        let slot_time_ms = context.config.slots.get_time_ms(block.header.slot);
         self.open_ids = None;
         self.queue.record_new(compute_transactions_cost_us(body_bytes, transaction_count), context);
         self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
@@ -129,6 +141,13 @@ impl Source {
                     && index.get_height(&transaction.compute_id(), transaction.expires_at_ms).is_none()
             });
         }
+        let open_lane = store.get_lane(context.config.index).filter(|_| !self.is_offering);
+        let batched_count = open_lane.map_or(0, |lane| lane.sum_open_work().transaction_count as usize);
+        self.misses.record_final(
+            block,
+            batched_count + self.ordered.len() + self.queue.count_entries(),
+            context,
+        );
     }
 
     /// Leaves a quarter of `max_bytes` for the variation between slots.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{ValidatorIndex, development::LaneStatistics};
 
 use super::recent_delay::MAX_DELAY_US;
 use crate::{
@@ -56,6 +56,8 @@ pub struct Window {
     queueing_us: u64,
     limited_until_us: u64,
     released_at_us: Option<u64>,
+    /// That of the latest released batch.
+    round_trip_us: u64,
 }
 
 /// The time from sending a batch to `acknowledgement` over idle links.
@@ -67,6 +69,11 @@ fn compute_base_us(acknowledgement: &Acknowledgement, context: &Context) -> u64 
 }
 
 impl Window {
+    pub fn fill_statistics(&self, statistics: &mut LaneStatistics, context: &Context) {
+        statistics.is_limited = self.is_limited(context);
+        (statistics.window_bytes, statistics.round_trip_us) = (self.window_bytes as u64, self.round_trip_us);
+    }
+
     /// Starts a lane that has been idle at its part of the chain's rate, and higher unless it `is_limited`, since the links are slow or busy.
     /// Half of the `offered_bytes`, which proposers have just taken inline, is safe even then.
     pub fn restart_if_idle(
@@ -199,7 +206,8 @@ impl Window {
             // A batch that left into a nearly empty window shows nothing about a full one, unless it is late.
             self.window_bytes =
                 if round_trip_us > target_us { scaled_bytes } else { scaled_bytes.max(self.window_bytes) };
-            (self.quorum_tip, self.released_at_us) = (sequence, Some(now_us));
+            (self.quorum_tip, self.released_at_us, self.round_trip_us) =
+                (sequence, Some(now_us), round_trip_us);
         }
     }
 
