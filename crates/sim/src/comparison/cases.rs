@@ -28,7 +28,7 @@ pub struct Case {
     pub config: Config,
     /// The rate of the slowest link, at the start.
     pub mbit_s: u64,
-    /// Without them, only uplinks are limited, and each validator has a host with a disk and four cores.
+    /// Without them, only uplinks are limited, and by default each validator has a host with a disk and four cores.
     pub packet_links: Option<PacketLinks>,
     pub transactions_per_second: u64,
     pub payload_bytes: usize,
@@ -75,6 +75,20 @@ impl Case {
     fn on_packet_links(name: &'static str, links: PacketLinks, mbit_s: u64, load_percent: u64) -> Self {
         let case = Self::on_fast_links(name, Config::new(24), 5 * mbit_s * load_percent);
         Self { mbit_s, packet_links: Some(links), ..case.with_large_payloads() }
+    }
+
+    /// 180 validators on 9 hosts of 4 cores, which lose 10 to 50% of their time in pauses.
+    fn on_shared_hosts(name: &'static str, transactions_per_second: u64) -> Self {
+        const HOST_COUNT: usize = 9;
+        let regions = (0..180).map(|process| process % HOST_COUNT % 3).collect();
+        let config = Config { regions, ..Config::new(0) }.with_hosts(HOST_COUNT, 4);
+        let prepare = |simulation: &mut Simulation, _: &[ProcessId]| {
+            let pauses_ms: [_; HOST_COUNT] = [10, 10, 10, 15, 20, 15, 25, 50, 20];
+            for (host, pause_ms) in simulation.hosts.iter_mut().zip(pauses_ms) {
+                host.pause_and_run_us = Some((pause_ms * MILLISECOND, (100 - pause_ms) * MILLISECOND));
+            }
+        };
+        Self { prepare, ..Self::on_fast_links(name, config, transactions_per_second) }
     }
 
     /// Seven of 24 validators are Byzantine, under the bytes of 10,000 transactions a second.
@@ -150,6 +164,12 @@ pub fn list_cases() -> Vec<Case> {
         Case::on_fast_links("rate-10000", Config::new(24), 10_000),
         Case::on_fast_links("rate-25000", Config::new(24), 25_000),
         Case::on_fast_links("rate-25000-120", Config::new(120), 25_000).with_large_payloads(),
+        Case::on_shared_hosts("shared-hosts-1000", 1000),
+        Case::on_shared_hosts("shared-hosts-3000", 3000),
+        Case::on_shared_hosts("shared-hosts-10000", 10_000).with_large_payloads(),
+        Case::on_shared_hosts("shared-hosts-25000", 25_000).with_large_payloads(),
+        Case { burst_interval_us: 2 * SECOND, ..Case::on_shared_hosts("shared-hosts-bursts", 1000) },
+        Case { payload_bytes: MAX_PAYLOAD_BYTES, ..Case::on_shared_hosts("shared-hosts-largest", 20) },
         Case::on_packet_links("fitting-100-mbit", QUEUED_LINKS, 100, 20),
         Case::on_packet_links("overload-20-mbit", QUEUED_LINKS, 20, 100),
         Case::on_packet_links("overload-100-mbit", QUEUED_LINKS, 100, 100),

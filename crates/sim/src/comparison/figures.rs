@@ -23,6 +23,8 @@ pub struct Record<'a> {
     pub mbit_s: f64,
     pub payload_bytes: usize,
     pub usage: Usage,
+    /// The missed and the received transactions of all sources, and their limited batches and all batches.
+    pub lane_counts: [u64; 4],
 }
 
 /// Unless stated, a figure excludes the warm-up.
@@ -42,6 +44,7 @@ pub struct Figures {
     reordered_count: usize,
     /// The payload that became final, as a part of the slowest link's rate.
     link_percent: f64,
+    lane_counts: [u64; 4],
     /// For each validator and block.
     message_count: f64,
     /// Likewise, by the simulator's prices. Only hosts charge all of them.
@@ -88,6 +91,7 @@ impl Record<'_> {
                 self.observers.len() - 1,
                 &full_times_us,
             ),
+            lane_counts: self.lane_counts,
             message_count: usage.compute_mean(usage.total.messages),
             cpu_ms: simulation.config.hosts.map(|_| usage.compute_mean(usage.total.cpu_us) / 1000.0),
             ..Figures::default()
@@ -132,6 +136,8 @@ impl Figures {
             "Expired",
             "Reordered",
             "Link share",
+            "Missed slots for each transaction",
+            "Limited batches",
             "Messages",
             "CPU ms",
         ];
@@ -147,6 +153,7 @@ fn format_percentiles(sorted: &[u64]) -> String {
 
 impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [missed_count, received_count, limited_count, batch_count] = self.lane_counts;
         let cells = [
             format_percentiles(&self.rounds_ms),
             format_percentiles(&self.majority_rounds_ms),
@@ -156,6 +163,8 @@ impl fmt::Display for Figures {
             self.expired_count.to_string(),
             self.reordered_count.to_string(),
             format!("{:.1}%", self.link_percent),
+            format!("{:.2}", missed_count as f64 / received_count.max(1) as f64),
+            format!("{limited_count} of {batch_count}"),
             format!("{:.0}", self.message_count),
             self.cpu_ms.map_or("-".into(), |cpu_ms| format!("{cpu_ms:.1}")),
         ];

@@ -60,7 +60,7 @@ impl Clients<'_> {
 
 fn start_cluster(case: &Case, options: &Options) -> Result<Simulation, Violation> {
     let mut config = Config { seed: options.seed, ..case.config.clone() };
-    if case.packet_links.is_none() {
+    if case.packet_links.is_none() && config.hosts.is_none() {
         config = config.with_hosts(case.config.regions.len(), 4);
     }
     let mut simulation = Simulation::new(config);
@@ -80,6 +80,16 @@ fn start_cluster(case: &Case, options: &Options) -> Result<Simulation, Violation
     Ok(simulation)
 }
 
+/// As [`Record::lane_counts`].
+fn sum_lane_counts(simulation: &Simulation, processes: &[ProcessId]) -> [u64; 4] {
+    let validators = processes.iter().filter_map(|&process| simulation.get_validator(process));
+    validators.map(|validator| validator.get_diagnostics().statistics.lane).fold([0; 4], |sums, lane| {
+        let counts =
+            [lane.missed_transactions, lane.received_transactions, lane.limited_batches, lane.batches];
+        std::array::from_fn(|index| sums[index] + counts[index])
+    })
+}
+
 pub fn run_case(case: &Case, options: &Options) -> Result<Figures, Violation> {
     let mut simulation = start_cluster(case, options)?;
     let entries = Vec::from_iter((0..case.config.regions.len()).filter(|entry| !case.faulty.contains(entry)));
@@ -88,8 +98,10 @@ pub fn run_case(case: &Case, options: &Options) -> Result<Figures, Violation> {
     clients.apply_load(&mut simulation, WARM_UP_US)?;
     (case.inject_fault)(&mut simulation, &case.faulty);
     simulation.take_usage();
+    let earlier_lane_counts = sum_lane_counts(&simulation, &entries);
     clients.apply_load(&mut simulation, MEASURED_US)?;
     let usage = simulation.take_usage();
+    let lane_counts = sum_lane_counts(&simulation, &entries);
     simulation.run_for(LIFETIME_MS * MILLISECOND + SETTLING_US)?;
     simulation.finish()?;
     let topology = simulation.network.packet_network.as_ref().map(|network| &network.links.topology);
@@ -103,6 +115,9 @@ pub fn run_case(case: &Case, options: &Options) -> Result<Figures, Violation> {
         mbit_s: mbit_s.unwrap_or(case.mbit_s as f64),
         payload_bytes: case.payload_bytes,
         usage,
+        lane_counts: std::array::from_fn(|index| {
+            lane_counts[index].saturating_sub(earlier_lane_counts[index])
+        }),
     };
     Ok(record.compute_figures())
 }
