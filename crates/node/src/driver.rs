@@ -226,6 +226,9 @@ impl Driver<'_> {
         }
         self.node.log.flush();
         let Some(validator) = self.supervisor.get_validator_mut() else { return };
+        while let Some(batch) = validator.take_completed_batch() {
+            self.node.log.write_batch_ahead(batch);
+        }
         self.submission_requests.send_replies(validator);
         self.node.nonce_requests.send_replies(|| validator.take_nonce_receipt());
         self.node.publish_health(validator.get_health(), validator.get_ready_until_us());

@@ -19,6 +19,7 @@
 #[cfg(target_env = "gnu")]
 mod allocator;
 mod application;
+mod batch_queue;
 mod ceremony;
 mod clock;
 mod completion;

@@ -15,10 +15,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tiercert_protocol::SyncId;
 use tiercert_storage::Writer;
 use tiercert_types::{DurableState, Record, development::Statistics};
+
+use crate::batch_queue::BatchQueue;
 
 /// With a full queue the protocol thread blocks, since it must not run ahead of its disk without bound.
 const QUEUE_LENGTH: usize = 16;
@@ -50,6 +53,7 @@ pub struct LogWriter {
     requested_sync: SyncId,
     reported_sync: SyncId,
     progress: Arc<Progress>,
+    lane_batches: Arc<Mutex<BatchQueue>>,
     thread: JoinHandle<tiercert_storage::Result<()>>,
 }
 
@@ -66,17 +70,28 @@ impl DiskActivity {
 fn write_batches(
     mut writer: Writer,
     batches: &Receiver<Batch>,
+    lane_batches: &Mutex<BatchQueue>,
     waker: &Waker,
     progress: &Progress,
 ) -> tiercert_storage::Result<()> {
+    let (mut idle_at, mut lane_batch) = (Instant::now() + IDLE_SYNC_INTERVAL, None);
     loop {
         *progress.busy_since.lock() = None;
-        let received = batches.recv_timeout(IDLE_SYNC_INTERVAL);
-        *progress.busy_since.lock() = Some(Instant::now());
+        lane_batch = lane_batch.or_else(|| lane_batches.lock().pop_batch(Instant::now()));
+        let timeout = idle_at.saturating_duration_since(Instant::now());
+        let received = batches.recv_timeout(if lane_batch.is_some() { Duration::ZERO } else { timeout });
+        let start = Instant::now();
+        *progress.busy_since.lock() = Some(start);
         let mut batch = match received {
             Ok(batch) => batch,
             Err(RecvTimeoutError::Timeout) => {
-                writer.sync()?;
+                if start >= idle_at {
+                    writer.sync()?;
+                    idle_at = Instant::now() + IDLE_SYNC_INTERVAL;
+                } else if let Some(bytes) = lane_batch.take() {
+                    writer.write_batch_ahead(bytes)?;
+                    lane_batches.lock().record_write(start, start.elapsed());
+                }
                 continue;
             }
             Err(RecvTimeoutError::Disconnected) => return writer.sync(),
@@ -99,6 +114,9 @@ fn write_batches(
             progress.syncs.fetch_add(1, Relaxed);
             progress.sync_wait_us.fetch_add(start.elapsed().as_micros() as u64, Relaxed);
         }
+        if !batch.records.is_empty() || batch.sync_id.is_some() {
+            idle_at = Instant::now() + IDLE_SYNC_INTERVAL;
+        }
     }
 }
 
@@ -107,9 +125,10 @@ impl LogWriter {
     pub fn start(writer: Writer, state: DurableState, waker: Waker) -> Result<Self> {
         let (batches, receiver) = sync_channel(QUEUE_LENGTH);
         let progress = Arc::new(Progress::default());
-        let thread_progress = progress.clone();
+        let lane_batches = Arc::new(Mutex::new(BatchQueue::new(Instant::now())));
+        let (thread_progress, thread_batches) = (progress.clone(), lane_batches.clone());
         let thread = crate::threads::spawn_thread("log", move || {
-            let result = write_batches(writer, &receiver, &waker, &thread_progress);
+            let result = write_batches(writer, &receiver, &thread_batches, &waker, &thread_progress);
             *thread_progress.busy_since.lock() = None;
             thread_progress.has_stopped.store(true, Release);
             waker.wake();
@@ -122,6 +141,7 @@ impl LogWriter {
             requested_sync: 0,
             reported_sync: 0,
             progress,
+            lane_batches,
             thread,
         })
     }
@@ -130,6 +150,14 @@ impl LogWriter {
     pub fn append(&mut self, record: Record) {
         self.state.apply(&record);
         self.records.push(record);
+    }
+
+    /// Offers a lane's `batch` to [`Writer::write_batch_ahead`]. It never blocks.
+    pub fn write_batch_ahead(&mut self, batch: Bytes) {
+        if self.lane_batches.lock().push_batch(batch, Instant::now()) {
+            // If the queue is full, the thread is awake.
+            let _ = self.batches.try_send(Batch::default());
+        }
     }
 
     /// The state that a restart would find once all appended records are synced.

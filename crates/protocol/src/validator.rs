@@ -6,6 +6,7 @@ mod messages;
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_consensus::{Phase, SharePermit, Verified};
@@ -388,6 +389,11 @@ impl Validator {
     /// Returns the result of one submission that was [`Admission::Deferred`].
     pub fn take_decision(&mut self) -> Option<(Ticket, Result<(), Refusal>)> {
         self.transactions.take_decision()
+    }
+
+    /// Returns a buffer that the body of a later block will probably share. The driver may write it to the log ahead.
+    pub fn take_completed_batch(&mut self) -> Option<Bytes> {
+        self.transactions.lanes.take_completed_batch()
     }
 
     fn check_admission(&self) -> Result<(), Refusal> {

@@ -1,5 +1,6 @@
 //! The on-disk format. All values are borsh-encoded. Version 2 only extends version 1, whose zero padding
-//! decodes as the first value of each new field.
+//! decodes as the first value of each new field. Version 3 adds [fragments](crate::fragments): wherever a payload is said
+//! to be a `Block`, it may be a map of those.
 //!
 //! A segment is two copies of its [`SegmentHeader`], then frames. A frame is a [`FrameHeader`] of
 //! [`FRAME_HEADER_BYTES`] and a payload, padded to a multiple of that size, so that no frame header spans
@@ -171,6 +172,8 @@ pub enum Entry {
     Report(Option<Hash>),
     Approval(ForceApproval),
     Endorsement(ForceApproval),
+    /// The payload has bytes of which later blocks in this segment may consist.
+    Fragment,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

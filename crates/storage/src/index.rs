@@ -25,6 +25,7 @@ use crate::{
     error::{Error, IoContext, Result, tolerate_corruption},
     file::NamedFile,
     format::{Entry, Extent, FinalPayload, Identity},
+    fragments::read_encoded_block,
     scan::scan_segment,
     sealed::find_sealed_segment,
 };
@@ -115,7 +116,7 @@ fn lacks_body(directory: &Directory, identity: Identity, file: &NamedFile, exten
     let Some((body_file, _)) = find_sealed_segment(&directory.path, block.segment, identity)? else {
         return Ok(true);
     };
-    Ok(block.read(&body_file)?.is_none())
+    Ok(read_encoded_block(block, &body_file)?.is_none())
 }
 
 /// Except for `kept_heights`, removes each height that it finds from `unindexed`, and adds each whose body an earlier

@@ -17,6 +17,7 @@ mod file;
 mod first_log;
 mod floor_file;
 mod format;
+mod fragments;
 mod index;
 mod origin;
 mod owner;
@@ -42,6 +43,6 @@ pub use recovery::{open, open_with_limits};
 pub use scrub::{ProgressFile, SCRUB_INTERVAL, Scrubber};
 pub use writer::{Limits, Writer};
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// The size limit of one record.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;

@@ -11,13 +11,14 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tiercert_types::{Epoch, EpochStart, FinalBlock, Finality, Height};
+use tiercert_types::{Block, Epoch, EpochStart, FinalBlock, Finality, Height};
 
 use crate::{
     epochs::read_epoch_file,
     error::{Error, Result, tolerate_damage},
     file::NamedFile,
     format::{Extent, FinalPayload, Identity, SegmentHeader},
+    fragments::{FragmentMap, read_encoded_block},
     index::HeightIndex,
     sealed::find_sealed_segment,
 };
@@ -191,9 +192,15 @@ impl Reader {
         range: Range<usize>,
     ) -> Option<Vec<u8>> {
         let block = self.read_final_payload(height).ok()??.block;
-        let body_offset =
-            (u64::from(block.offset) + u64::from(block.length)).checked_sub(body_length as u64)?;
-        self.find_segment(block.segment).ok()??.read_at(body_offset + range.start as u64, range.len()).ok()
+        let file = self.find_segment(block.segment).ok()??;
+        if let Some(body_offset) = (block.length as usize).checked_sub(body_length) {
+            return file
+                .read_at(u64::from(block.offset) + (body_offset + range.start) as u64, range.len())
+                .ok();
+        }
+        let map = FragmentMap::decode(&block.read(&file).ok()??)?;
+        let body_offset = map.get_block_length().checked_sub(body_length)?;
+        map.read_unverified_range(&file, body_offset + range.start..body_offset + range.end)
     }
 
     /// Starts to read the `length` bytes that follow `height` in its segment, which hold the next blocks.
@@ -315,7 +322,7 @@ impl Reader {
     fn assemble_payload(&self, payload: FinalPayload) -> Result<Vec<u8>> {
         let height = payload.header.get_height();
         let header = borsh::to_vec(&payload.header).expect("a Vec accepts any write");
-        let bytes = self.read_payload(payload.block)?.filter(|bytes| bytes.starts_with(&header));
+        let bytes = self.read_encoded_block(payload.block)?.filter(|bytes| bytes.starts_with(&header));
         let mut bytes = bytes.ok_or(Error::Damaged { height })?;
         (payload.preliminary, payload.full).serialize(&mut bytes).expect("a Vec accepts any write");
         Ok(bytes)
@@ -340,6 +347,15 @@ impl Reader {
     /// Returns `None` if the payload is damaged, or its segment is missing or has no valid header.
     fn read_payload(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
         self.find_segment(extent.segment)?.map_or(Ok(None), |file| extent.read(&file))
+    }
+
+    /// Likewise for a payload that is a block or its [`FragmentMap`].
+    fn read_encoded_block(&self, extent: Extent) -> Result<Option<Vec<u8>>> {
+        self.find_segment(extent.segment)?.map_or(Ok(None), |file| read_encoded_block(extent, &file))
+    }
+
+    pub(crate) fn read_block(&self, extent: Extent) -> Result<Option<Arc<Block>>> {
+        Ok(self.read_encoded_block(extent)?.and_then(|bytes| borsh::from_slice(&bytes).ok()))
     }
 
     fn find_segment(&self, segment: u32) -> Result<Option<Arc<NamedFile>>> {

@@ -3,7 +3,7 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, DurableState, FinalBlock, Hash, Height, Record, SavedCertificate};
+use tiercert_types::{DurableState, FinalBlock, Hash, Height, Record, SavedCertificate};
 
 use crate::{
     appender::Appender,
@@ -279,7 +279,7 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
             Record::Saved(SavedCertificate { epoch, height, signers, signature })
         }),
         Entry::Block { view } => {
-            let read_block = || tolerate_corruption(reader.read_value::<Arc<Block>>(extent));
+            let read_block = || tolerate_corruption(reader.read_block(extent));
             // After a single error, a second read spares the validator a restart to get the block back.
             let Some(block) = read_block().transpose().or_else(|| read_block().transpose()).transpose()?
             else {
@@ -301,7 +301,7 @@ fn replay_entry(checkpoint: &mut Checkpoint, reader: &Reader, entry: Entry, exte
             }
             return Ok(is_intact);
         }
-        Entry::FinalBody | Entry::Final { .. } => return Ok(true),
+        Entry::FinalBody | Entry::Final { .. } | Entry::Fragment => return Ok(true),
     };
     Ok(record.inspect(|record| checkpoint.apply(record)).is_some())
 }

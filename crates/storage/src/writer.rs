@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
+use bytes::Bytes;
 use tiercert_types::{EpochStart, FinalBlock, Height, Record};
 
 use crate::{
@@ -13,11 +14,15 @@ use crate::{
     error::{Error, Result, tolerate_corruption},
     floor_file::{FloorFile, LogPosition},
     format::{Entry, Extent, FinalPayload, SegmentHeader},
+    fragments::{PendingFragments, shares_memory},
     origin::Origin,
     owner::Owner,
     reader::Reader,
     scrub::record_suspects,
 };
+
+/// The batches that no block has used take at most this fraction of `max_segment_bytes`, whatever their sources send.
+const UNUSED_BATCH_DIVISOR: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -39,6 +44,7 @@ impl Default for Limits {
 pub struct Writer {
     appender: Appender,
     checkpoint: Checkpoint,
+    fragments: PendingFragments,
     reader: Reader,
     limits: Limits,
     bytes_written: u64,
@@ -67,6 +73,7 @@ impl Writer {
         let writer = Self {
             appender,
             checkpoint,
+            fragments: PendingFragments::default(),
             reader,
             limits,
             bytes_written: 0,
@@ -120,11 +127,35 @@ impl Writer {
         self.run_or_poison(|writer| records.iter().try_for_each(|record| writer.append_record(record)))
     }
 
+    /// Writes `batch` now, so that a later block whose body shares its memory need not. It changes no state and promises
+    /// nothing. Returns `false` if it has skipped the write, because no block would probably use it.
+    pub fn write_batch_ahead(&mut self, batch: Bytes) -> Result<bool> {
+        let (state, max_bytes) = (&self.checkpoint.state, self.limits.max_segment_bytes as usize);
+        let blocks = state.blocks.values().chain(state.tip.as_ref().map(|tip| &tip.block));
+        // A block uses only the batches of its own segment, which must therefore not be full before that block.
+        let next_block_bytes = blocks.clone().map(|block| block.body.len()).max().unwrap_or(0);
+        let is_useful = self.appender.header.version == FORMAT_VERSION
+            && self.appender.get_end() as usize + batch.len() + next_block_bytes <= max_bytes
+            && !self.exceeds_limits(1)
+            && self.fragments.get_unused_bytes() + batch.len() <= max_bytes / UNUSED_BATCH_DIVISOR
+            && !blocks.clone().any(|block| shares_memory(block, &batch));
+        if is_useful {
+            self.run_or_poison(|writer| {
+                let start = writer.appender.get_end();
+                writer.fragments.push_batch(&mut writer.appender, batch)?;
+                writer.bytes_written += u64::from(writer.appender.get_end() - start);
+                writer.appender.flush()
+            })?;
+        }
+        Ok(is_useful)
+    }
+
     /// Makes every appended record durable, with one `fdatasync`. If the active segment was deleted or replaced, or the
     /// scrub found it damaged, the log continues in a new one.
     pub fn sync(&mut self) -> Result<()> {
         self.run_or_poison(|writer| {
             writer.appender.sync()?;
+            writer.fragments.release_dropped_batches();
             let damaged_segment = writer.reader.0.catalog.lock().damaged_segment.take();
             if damaged_segment == Some(writer.appender.header.number) || writer.appender.file.is_detached()? {
                 writer.replace_damaged_segment()?;
@@ -249,8 +280,8 @@ impl Writer {
             Record::Saved(saved) => appender.push_saved(saved)?,
             Record::Block(block) if block_extents.contains_key(&block.hash) => {}
             Record::Block(block) => {
-                let extent = appender.push(Entry::Block { view: block.header.get_view() }, block)?;
-                block_extents.insert(block.hash, extent);
+                let entry = Entry::Block { view: block.header.get_view() };
+                block_extents.insert(block.hash, self.fragments.push_block(appender, entry, block)?);
             }
             Record::Final(final_block) => self.append_final(final_block)?,
         }
@@ -269,7 +300,7 @@ impl Writer {
     }
 
     fn change_segment(&mut self) -> Result<()> {
-        self.is_segment_requested = false;
+        (self.is_segment_requested, self.fragments) = (false, PendingFragments::default());
         self.appender.seal()?;
         let SegmentHeader { identity, number, .. } = self.appender.header;
         self.appender = self.checkpoint.start_segment(
@@ -297,7 +328,13 @@ impl Writer {
         // A repair always writes the body, since the earlier copy may be the damaged one.
         let logged_extent =
             self.checkpoint.block_extents.get(&block.hash).copied().filter(|_| height > tip_height);
-        let block_extent = logged_extent.map_or_else(|| self.appender.push(Entry::FinalBody, block), Ok)?;
+        let block_extent = match logged_extent {
+            Some(extent) => extent,
+            None if height > tip_height => {
+                self.fragments.push_block(&mut self.appender, Entry::FinalBody, block)?
+            }
+            None => self.appender.push(Entry::FinalBody, block)?,
+        };
         self.push_certificates(
             Entry::Final { height, view: block.header.get_view() },
             final_block,

@@ -269,6 +269,12 @@ impl Block {
         }
     }
 
+    /// Returns what precedes the bytes of `body` in the borsh encoding of the block.
+    pub fn encode_prefix(&self) -> Vec<u8> {
+        borsh::to_vec(&(&self.header, &self.metadata[..], self.body.len() as u32))
+            .expect("encoding into a vector cannot fail")
+    }
+
     /// The number of bytes at the start of `body` that hold the transactions.
     pub fn get_entries_length(&self) -> usize {
         self.entries_length

@@ -29,7 +29,7 @@ impl BlockBody {
         }
     }
 
-    pub(crate) fn get_parts(&self) -> &[Bytes] {
+    pub fn get_parts(&self) -> &[Bytes] {
         &self.parts
     }
 

@@ -75,6 +75,11 @@ impl EntryList {
         Self { bytes, offsets, leaves: compute_leaves(&ids), ids, expiries_ms }
     }
 
+    /// The buffer that a block of these entries shares, if it takes nearly all of them.
+    pub fn get_buffer(&self) -> &Bytes {
+        &self.bytes
+    }
+
     pub fn get_ids(&self) -> &[Hash] {
         &self.ids
     }

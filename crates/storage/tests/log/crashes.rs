@@ -5,10 +5,10 @@ use tiercert_types::{DurableState, Record, Statement, View, Vote, VoteKind};
 
 use crate::test_log::*;
 
-const SECTOR_BYTES: usize = 512;
+pub const SECTOR_BYTES: usize = 512;
 
 /// Returns `state` after each prefix of `records`, the empty one first.
-fn compute_prefix_states(state: &DurableState, records: &[Record]) -> Vec<DurableState> {
+pub fn compute_prefix_states(state: &DurableState, records: &[Record]) -> Vec<DurableState> {
     let mut states = vec![state.clone()];
     for record in records {
         states.push(states.last().unwrap().clone());
@@ -18,7 +18,7 @@ fn compute_prefix_states(state: &DurableState, records: &[Record]) -> Vec<Durabl
 }
 
 /// Returns `new`, with the content of `old` (or zeros) in each sector that `is_persisted` rejects.
-fn mix_sectors(old: &[u8], new: &[u8], is_persisted: impl Fn(usize) -> bool) -> Vec<u8> {
+pub fn mix_sectors(old: &[u8], new: &[u8], is_persisted: impl Fn(usize) -> bool) -> Vec<u8> {
     let get_byte = |index: usize| {
         if is_persisted(index / SECTOR_BYTES) { new[index] } else { *old.get(index).unwrap_or(&0) }
     };

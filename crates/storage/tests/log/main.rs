@@ -7,6 +7,7 @@ mod epochs;
 mod fixtures;
 mod forced_handover;
 mod foreign_files;
+mod fragments;
 mod impossible_values;
 mod operation;
 mod owners;

@@ -159,8 +159,8 @@ fn another_chain_or_validator_is_refused_and_changes_nothing() {
 #[test]
 fn newer_format_is_refused() {
     let log = TestLog::create(usize::MAX);
-    log.write_file(ACTIVE, b"tiercert\x03\0\0\0 followed by an unknown layout");
-    assert!(matches!(log.try_open(), Err(Error::NewerFormat { found: 3, .. })));
+    log.write_file(ACTIVE, b"tiercert\x04\0\0\0 followed by an unknown layout");
+    assert!(matches!(log.try_open(), Err(Error::NewerFormat { found: 4, .. })));
 }
 
 /// The fixture is the directory of `expected` as format version 1 wrote it. It must never be regenerated.

@@ -1,4 +1,4 @@
-//! The files of validator 2 of a devnet of release 0.4.0, after two runs with one payment each. Never regenerate them.
+//! The files of validator 2 of a devnet of each release, after two runs with one payment each. Never regenerate them.
 
 use std::{fs, path::Path};
 
@@ -12,8 +12,12 @@ const CHAIN_ID: &str = "ad7de21569001b703855d83dfbb2c01d8a887759d1ea4ce014b2b44a
 const FLOOR: &str = "vote.key.floor";
 
 fn copy_fixture() -> TempDir {
+    copy_release_fixture("0.4.0")
+}
+
+fn copy_release_fixture(release: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-0.4.0");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/release-{release}"));
     for entry in fs::read_dir(fixture).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
     }
@@ -62,6 +66,31 @@ fn log_opens_whole_and_gets_the_new_format_with_its_first_record() {
     assert_history_is_whole(&reader);
     assert!(!writer.attach_floor_file(directory.path().join(FLOOR)).unwrap());
     assert!(open_log(&copy_fixture()).0.attach_floor_file(directory.path().join(FLOOR)).unwrap());
+}
+
+#[test]
+fn log_of_version_2_gets_no_fragment_before_its_first_record() {
+    let directory = copy_release_fixture("0.5.0");
+    let chain_id: Hash = "b4545c00c5cdaad5b7e4a80725c2de37c266e80c7513e14b95210a265423b97a".parse().unwrap();
+    let open_log = || open(directory.path(), chain_id, ValidatorIndex(2)).unwrap();
+    let (mut writer, _, expected) = open_log();
+    assert!(!expected.is_lost && !writer.attach_floor_file(directory.path().join(FLOOR)).unwrap());
+    assert!(!writer.write_batch_ahead(vec![1; 100].into()).unwrap());
+    assert_eq!(read_version(&directory), 2);
+
+    writer.append(&[Record::Saved(expected.saved.clone().unwrap())]).unwrap();
+    assert!(writer.write_batch_ahead(vec![1; 100].into()).unwrap());
+    assert_eq!(read_version(&directory), FORMAT_VERSION);
+    drop(writer);
+    let (_, reader, state) = open_log();
+    assert_eq!(state, expected);
+    let heights = Height(1).iter_through(state.get_tip_height());
+    let blocks = heights.map(|height| reader.read_final(height).unwrap().unwrap().block);
+    let transactions = blocks.flat_map(|block| block.get_transactions());
+    assert_eq!(
+        Vec::from_iter(transactions.map(|transaction| transaction.payload)),
+        ["payment 1", "payment 2"]
+    );
 }
 
 #[test]

@@ -38,8 +38,9 @@ mod stream;
 mod sync_rate;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use tiercert_consensus::is_includable;
 use tiercert_types::{Block, Transaction, ValidatorIndex, View, development::LaneStatistics};
 
@@ -66,7 +67,7 @@ use crate::{
     chain::Chain,
     execution::Work,
     keys::{Signer, Verifier},
-    message::Cut,
+    message::{BatchId, Cut},
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -79,6 +80,8 @@ const MAX_INLINE_BYTES: usize = 512 << 10;
 /// show only a lower bound of the rate. So this binds only on slow links, and `system_data::pacing` on the others.
 const SYSTEM_BODY_COUNT: usize = 5;
 const SYSTEM_SPREAD_US: u64 = 100_000;
+/// The most batches that wait for [`Lanes::take_completed_batch`], which a driver need not call.
+const MAX_COMPLETED_COUNT: usize = 64;
 
 pub struct Lanes {
     pub intake: Intake,
@@ -91,6 +94,7 @@ pub struct Lanes {
     acknowledger: Acknowledger,
     inbox: Inbox,
     cuts: Cuts,
+    completed_ids: VecDeque<BatchId>,
     /// The size of a body whose stripes reach this validator nearly at once.
     prompt_body_bytes: usize,
     polled_view: View,
@@ -114,6 +118,7 @@ impl Lanes {
             acknowledger: Acknowledger::default(),
             inbox: Inbox::default(),
             cuts: Cuts::default(),
+            completed_ids: VecDeque::new(),
             backlog: Backlog::default(),
             prompt_body_bytes: INITIAL_INLINE_BYTES,
             polled_view: View::ZERO,
@@ -145,6 +150,10 @@ impl Lanes {
             current_assemblies.flat_map(|assembly| &assembly.named_ids).copied().collect();
         named_ids.extend(&self.store.reserved_ids);
         let completed_ids = self.store.poll_batches(&named_ids, chain, context, outbox);
+        if !chain.get_windows().is_lagging() {
+            self.completed_ids.extend(&completed_ids);
+            self.completed_ids.truncate(MAX_COMPLETED_COUNT);
+        }
         for batch in completed_ids.into_iter().filter_map(|id| self.store.get_batch(id)) {
             proposals.record_spread(&batch.assembly, context);
         }
@@ -160,6 +169,12 @@ impl Lanes {
         self.cuts.update_exclusions(&self.store, context);
         self.prompt_body_bytes =
             proposals.get_spreads().find_body_bytes(2 * context.timeouts.local_us, INITIAL_INLINE_BYTES);
+    }
+
+    /// Returns the buffer of each complete batch once.
+    pub fn take_completed_batch(&mut self) -> Option<Bytes> {
+        let mut ids = std::iter::from_fn(|| self.completed_ids.pop_front());
+        ids.find_map(|id| Some(self.store.get_batch(id)?.payload.as_ref()?.entries.get_buffer().clone()))
     }
 
     fn get_max_inline_bytes(&self, context: &Context) -> usize {
