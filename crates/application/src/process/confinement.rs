@@ -9,7 +9,7 @@
 //! protected path, and the application can create no file directly in such a directory.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env, fs, io,
     path::{self, Path, PathBuf},
     process::{Child, Command},
@@ -96,22 +96,41 @@ fn grant_access(ruleset: &mut RulesetCreated, path: &Path, access: BitFlags<Acce
     Ok(())
 }
 
+/// Lists each directory once, so that no grant covers an entry which the search for secrets has not seen.
+struct Listings {
+    /// They stand for the entries of a directory that cannot be listed.
+    known_paths: BTreeSet<PathBuf>,
+    entries: BTreeMap<PathBuf, Vec<PathBuf>>,
+}
+
+impl Listings {
+    fn list_entries(&mut self, directory: &Path) -> io::Result<Vec<PathBuf>> {
+        if !self.entries.contains_key(directory) {
+            let paths = match fs::read_dir(directory) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    let ancestors = self.known_paths.iter().flat_map(|path| path.ancestors());
+                    ancestors.filter(|path| path.parent() == Some(directory)).map(Path::to_owned).collect()
+                }
+                entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+            };
+            self.entries.insert(directory.to_owned(), paths);
+        }
+        Ok(self.entries[directory].clone())
+    }
+}
+
 /// Grants `access` to everything in `directory` that is neither in `protected` nor above one of those paths.
 fn grant_complement(
     ruleset: &mut RulesetCreated,
+    listings: &mut Listings,
     directory: &Path,
     protected: &BTreeSet<PathBuf>,
     access: BitFlags<AccessFs>,
 ) -> io::Result<()> {
-    let entries = match fs::read_dir(directory) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(()),
-        result => result?,
-    };
-    for entry in entries {
-        let path = entry?.path();
+    for path in listings.list_entries(directory)? {
         match find_protected_below(protected, &path) {
             None => grant_access(ruleset, &path, access)?,
-            Some(below) if *below != path => grant_complement(ruleset, &path, protected, access)?,
+            Some(below) if *below != path => grant_complement(ruleset, listings, &path, protected, access)?,
             Some(_) => {}
         }
     }
@@ -132,47 +151,44 @@ fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<Path
     Ok(directories)
 }
 
-/// Returns the entries of `directories`, apart from those that one of `words` refers to, and the `read_only` ones.
-fn list_possible_backups(
-    directories: &BTreeSet<PathBuf>,
-    words: &[String],
-    read_only: &BTreeSet<PathBuf>,
-) -> io::Result<Vec<PathBuf>> {
+/// Returns the locations of the paths that `words` refer to, and of their ancestors.
+fn list_named_paths(words: &[String]) -> BTreeSet<PathBuf> {
     let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
     let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
     // The last component is never resolved, because the application may have made it a link to a backup.
     let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
-    let mut named_paths =
-        BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors()).filter_map(locate));
-    named_paths.extend(read_only.iter().cloned());
-    let mut entries = list_entries(directories.iter().map(PathBuf::as_path))?;
-    entries.retain(|path| !named_paths.contains(path) || directories.contains(path));
-    Ok(entries)
+    paths.iter().flat_map(|path| path.ancestors()).filter_map(locate).collect()
 }
 
-/// A directory that cannot be listed stands for all its entries.
-fn list_entries<'a>(directories: impl IntoIterator<Item = &'a Path>) -> io::Result<Vec<PathBuf>> {
+/// Returns the entries of `directories`, apart from `readable_paths`.
+fn list_possible_backups(
+    listings: &mut Listings,
+    directories: &BTreeSet<PathBuf>,
+    readable_paths: &BTreeSet<PathBuf>,
+) -> io::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for directory in directories {
-        match fs::read_dir(directory) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => paths.push(directory.to_owned()),
-            entries => paths.extend(entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?),
-        }
+        paths.extend(listings.list_entries(directory)?);
     }
+    paths.retain(|path| !readable_paths.contains(path));
     Ok(paths)
 }
 
 /// Returns the directories beside `own_directories` that may have one of `file_names`, and the targets of such links.
-fn list_other_nodes(own_directories: &BTreeSet<PathBuf>, file_names: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let parents = BTreeSet::from_iter(own_directories.iter().filter_map(|directory| directory.parent()));
+fn list_other_nodes(
+    listings: &mut Listings,
+    own_directories: &BTreeSet<PathBuf>,
+    file_names: &[&str],
+) -> io::Result<Vec<PathBuf>> {
     let is_absent =
         |error: io::Error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
-    let may_be_node = |path: &PathBuf| {
-        parents.contains(path.as_path())
-            || file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
-    };
-    let mut paths = list_entries(parents.iter().copied())?;
-    paths.retain(may_be_node);
+    let mut paths = Vec::new();
+    for parent in own_directories.iter().filter_map(|directory| directory.parent()) {
+        paths.extend(listings.list_entries(parent)?);
+    }
+    paths.retain(|path| {
+        file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
+    });
     paths.extend(Vec::from_iter(paths.iter().filter_map(|path| path.canonicalize().ok())));
     paths.retain(|path| !own_directories.contains(path));
     Ok(paths)
@@ -213,14 +229,19 @@ impl Confinement {
             )));
         }
         let mut own_directories = list_key_directories(&protected)?;
-        let backups = list_possible_backups(&own_directories, exceptions.words, &read_only)?;
+        let readable_paths = &list_named_paths(exceptions.words) | &read_only;
+        let listings = &mut Listings { known_paths: &readable_paths | &protected, entries: BTreeMap::new() };
+        let backups = list_possible_backups(listings, &own_directories, &readable_paths)?;
         own_directories.extend(protected.iter().filter(|path| path.is_dir()).cloned());
-        protected
-            .extend(backups.into_iter().chain(list_other_nodes(&own_directories, &self.node_file_names)?));
-        grant_complement(&mut ruleset, Path::new("/"), &protected, read)?;
+        protected.extend(backups.into_iter().chain(list_other_nodes(
+            listings,
+            &own_directories,
+            &self.node_file_names,
+        )?));
+        grant_complement(&mut ruleset, listings, Path::new("/"), &protected, read)?;
         // The application must not redirect the next grant of its state directory.
         protected.extend(read_only.into_iter().chain(resolve_paths(&[exceptions.state_directory.into()])?));
-        grant_complement(&mut ruleset, Path::new("/"), &protected, write)?;
+        grant_complement(&mut ruleset, listings, Path::new("/"), &protected, write)?;
 
         grant_access(&mut ruleset, &state_directory, read | write)?;
         if let Some(directory) =
@@ -262,5 +283,22 @@ impl Confinement {
         thread::scope(|scope| {
             thread::Builder::new().spawn_scoped(scope, spawn)?.join().expect("the spawn does not panic")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parent_of_one_own_directory_beside_another_is_no_node() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        let [keys, data, other] = ["etc/keys", "data", "other"].map(|name| root.join(name));
+        [&keys, &data, &other].into_iter().for_each(|path| fs::create_dir_all(path).unwrap());
+        fs::write(other.join("vote.key"), "").unwrap();
+        let listings = &mut Listings { known_paths: BTreeSet::new(), entries: BTreeMap::new() };
+        let paths = list_other_nodes(listings, &[keys, data].into(), &["vote.key"]).unwrap();
+        assert_eq!(BTreeSet::from_iter(paths), [other].into());
     }
 }
