@@ -43,7 +43,7 @@ struct Client {
     /// The requests that have a transaction to check or to forward, by number. Only the first one forwards.
     requests: VecDeque<Request>,
     /// Set from a rejection that lacked its request's `required_state` until the next Commit, after which the
-    /// transaction is checked again. No later one is checked meanwhile.
+    /// transaction is checked again. No later one is checked meanwhile. Likewise after one with too much gas.
     paused_since: Option<Instant>,
     /// The start and the end of the pauses that a waiting request may have had, the oldest first.
     pauses: VecDeque<(Instant, Instant)>,
@@ -53,6 +53,12 @@ impl Client {
     fn find_request(&mut self, number: u64) -> Option<&mut Request> {
         let index = self.requests.binary_search_by_key(&number, |request| request.number).ok()?;
         Some(&mut self.requests[index])
+    }
+
+    /// Cancels the checks in flight, which are repeated after the next Commit.
+    fn pause_checks(&mut self) {
+        self.paused_since = Some(Instant::now());
+        self.requests.iter_mut().for_each(|request| request.checking_count = 0);
     }
 
     /// Fails if `request` has waited for too long.
@@ -199,15 +205,21 @@ impl CheckQueue {
         if let Some(Ok(gas_wanted)) = verdict {
             self.mempool.insert_entry(Submission { gas_wanted, ..submission }, client_id, request.is_some());
         }
+        if let Some(Err(CheckError::TooMuchGas { .. })) = verdict {
+            self.mempool.record_withdrawal();
+        }
         let Some(request) = request else { return };
         match verdict {
             None if request.executed_ids.contains(&id) => drop(request.finish_check(Ok(Outcome::Accepted))),
             None | Some(Ok(_)) => request.accept_check(&mut self.mempool),
             // Rule 6.
             Some(Err(CheckError::Rejected { .. })) if !self.mempool.has_reached(request.required_state) => {
-                let client = client.expect("a request has a client");
-                client.paused_since = Some(Instant::now());
-                client.requests.iter_mut().for_each(|request| request.checking_count = 0);
+                client.expect("a request has a client").pause_checks();
+            }
+            // The application has accepted it, so the client's later checks have seen its effect.
+            Some(Err(error @ CheckError::TooMuchGas { .. })) => {
+                request.finish_check(Err(error));
+                client.expect("a request has a client").pause_checks();
             }
             Some(Err(mut error)) => {
                 if let CheckError::Rejected { codespace, log, .. } = &mut error {

@@ -173,6 +173,11 @@ impl Mempool {
         assert!(previous.is_none(), "an entry is not checked as new");
     }
 
+    /// Notes that the check state has a transaction which gets no entry.
+    pub fn record_withdrawal(&mut self) {
+        self.has_withdrawn = true;
+    }
+
     /// Adds an owner to an entry, also to a withdrawn one, and returns its `gas_wanted`.
     pub fn acquire_entry(&mut self, id: Hash) -> u64 {
         *self.owner_counts.entry(id).or_default() += 1;

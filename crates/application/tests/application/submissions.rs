@@ -125,6 +125,21 @@ fn nonce_of_a_refused_transaction_is_not_reported_as_used() {
 }
 
 #[test]
+fn successor_of_a_transaction_with_too_much_gas_is_checked_without_it() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "1"}}}"#;
+    let (node, mock) = start_node_with(genesis, |_, _| {});
+    let request = start_request(&node, 0, &["0", "1", "2"]);
+    mock.wait_for_call("New 2");
+    store_block(&node, &[]);
+    let results = wait_for_results(request);
+    let is_expected = matches!(
+        results[..],
+        [Ok(Accepted), Err(CheckError::TooMuchGas { .. }), Err(CheckError::Rejected { .. })]
+    );
+    assert!(is_expected, "{results:?}");
+}
+
+#[test]
 fn transaction_that_expires_before_the_next_slot_frees_its_nonce() {
     let (node, mock) = start_node_with_block_interval();
     let next_slot_time_ms = GENESIS_TIME_MS + 2 * BLOCK_INTERVAL_MS;

@@ -1,0 +1,11 @@
+# A transaction with too much gas kept its nonce
+
+**Found by** an independent test, by a model, on real processes.
+
+**Symptom.** After a 413 the valid resend got 400, and the next nonce of a batch was accepted and failed in its block.
+
+**Cause.** The node refused what CheckTx had accepted, and did not count that as a withdrawal.
+
+**Fix.** It does now, and the client's later checks are repeated after the next Commit. So each such transaction delays its own client by one block.
+
+**Test.** `successor_of_a_transaction_with_too_much_gas_is_checked_without_it`.
