@@ -121,7 +121,11 @@ impl ApiError {
         }
     }
 
+    /// For the end of a wait whose transaction was passed on. Clients take every 429 for a refusal.
     pub fn mark_submitted(mut self) -> Self {
+        if self.error.code == ErrorCode::Overloaded {
+            return self.remove_refusal();
+        }
         self.error.submitted = self.error.code.is_transient();
         self
     }
@@ -232,5 +236,16 @@ impl From<PathRejection> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         ErrorCode::InvalidRequest.with_message(rejection.body_text())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_after_a_submission_is_an_unknown_outcome() {
+        let error = ErrorCode::Overloaded.with_message("the queue is full").mark_submitted();
+        assert_eq!(error.get_code(), ErrorCode::Timeout);
     }
 }

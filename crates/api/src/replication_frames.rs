@@ -5,7 +5,6 @@
 //! memory. Those reloads have their own thread and half of the memory, so slow readers displace only each other.
 
 use std::{
-    collections::BTreeMap,
     ops::RangeInclusive,
     sync::{Arc, Weak},
     time::Instant,
@@ -18,7 +17,7 @@ use tiercert_types::{Aggregate, ClientId, Epoch, Height, replication::Frame};
 use crate::{
     error::{ErrorCode, Result},
     http2::BUFFER_BYTES,
-    jobs::JobQueue,
+    jobs::{JobQueue, REQUEST_CLIENT},
     ledger::{Ledger, require_stored},
 };
 
@@ -57,14 +56,11 @@ pub(crate) struct FramePool {
     jobs: JobQueue,
     max_bytes: usize,
     buffers: Mutex<Vec<Weak<Buffer>>>,
-    /// A client holds its lock while it has a job in `jobs`, so the clients take turns.
-    client_locks: Mutex<BTreeMap<ClientId, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl FramePool {
     fn new(name: &'static str, max_bytes: usize) -> Arc<Self> {
-        let (buffers, client_locks) = Default::default();
-        Arc::new(Self { jobs: JobQueue::new(name), max_bytes, buffers, client_locks })
+        Arc::new(Self { jobs: JobQueue::new(name), max_bytes, buffers: Mutex::default() })
     }
 
     /// The limits on streams and requests bound the waiting jobs.
@@ -73,18 +69,7 @@ impl FramePool {
         client: ClientId,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _guard = self.get_client_lock(client).lock_owned().await;
-        self.jobs.run_job(job).await
-    }
-
-    fn get_client_lock(&self, client: ClientId) -> Arc<tokio::sync::Mutex<()>> {
-        let mut locks = self.client_locks.lock();
-        locks.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let lock = Arc::default();
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            locks.insert(client, Arc::downgrade(&lock));
-            lock
-        })
+        REQUEST_CLIENT.scope(client, self.jobs.run_job(job)).await
     }
 
     /// Frames above `max_bytes` evict all others.

@@ -1,17 +1,16 @@
 //! Finds transactions that have left the transaction index, in the blocks whose slots their expiries allow.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet, btree_map::Entry},
+    collections::{HashMap, HashSet},
     sync::{Arc, Weak},
 };
 
-use parking_lot::Mutex;
 use tiercert_types::{Block, ClientId, Hash, Height, MAX_BLOCK_EXPIRY_MS, Transaction};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
     error::{ErrorCode, Result},
-    jobs::JobQueue,
+    jobs::{JobQueue, REQUEST_CLIENT},
     ledger::Ledger,
 };
 
@@ -25,32 +24,11 @@ type Key = (Hash, u64);
 pub(crate) struct Search {
     ledger: Arc<Ledger>,
     jobs: JobQueue,
-    /// The lock of each client that searches. Only its holder queues a job, so the clients take turns.
-    client_locks: Mutex<BTreeMap<ClientId, Arc<tokio::sync::Mutex<()>>>>,
-}
-
-/// Removes the lock of its client when it is the last user.
-struct ClientLock<'a> {
-    search: &'a Search,
-    client: ClientId,
-    lock: Option<Arc<tokio::sync::Mutex<()>>>,
-}
-
-impl Drop for ClientLock<'_> {
-    fn drop(&mut self) {
-        let mut locks = self.search.client_locks.lock();
-        self.lock = None;
-        if let Entry::Occupied(entry) = locks.entry(self.client)
-            && Arc::strong_count(entry.get()) == 1
-        {
-            entry.remove();
-        }
-    }
 }
 
 impl Search {
     pub fn new(ledger: Arc<Ledger>) -> Self {
-        Self { ledger, jobs: JobQueue::new("searches"), client_locks: Mutex::default() }
+        Self { ledger, jobs: JobQueue::new("searches") }
     }
 
     /// Returns `None` only if it has read every block up to the published `last_height` that can hold `id`.
@@ -109,17 +87,10 @@ impl Search {
         deadline: Instant,
     ) -> Result<Vec<Result<Option<Height>>>> {
         let max_delay = deadline.saturating_duration_since(Instant::now()) / 2;
-        let start_deadline = Instant::now() + max_delay;
-        let lock = Some(self.client_locks.lock().entry(client).or_default().clone());
-        let client_lock = ClientLock { search: self, client, lock };
-        let lock = client_lock.lock.as_ref().expect("only the drop takes the lock");
-        self.jobs.check_delay(Arc::strong_count(lock) - 2, max_delay)?;
-        let _turn =
-            timeout_at(start_deadline, lock.lock()).await.map_err(|_| self.jobs.build_refusal(max_delay))?;
         let request = Arc::new(());
         let (ledger, weak_request) = (self.ledger.clone(), Arc::downgrade(&request));
         let job = move || search_blocks(&ledger, &keys, last_height, &weak_request);
-        self.jobs.run_job_within(start_deadline.saturating_duration_since(Instant::now()), job).await
+        REQUEST_CLIENT.scope(client, self.jobs.run_job_within(max_delay, job)).await
     }
 }
 

@@ -30,6 +30,7 @@ use crate::{
     connection::{Connection, handle_request},
     forwarded::{find_forwarded_address, is_trusted},
     http2::{BUFFER_BYTES, serve_http2},
+    jobs::REQUEST_CLIENT,
     ledger::Ledger,
     routes::{LocalClient, build_router},
     state::ApiState,
@@ -176,9 +177,13 @@ impl Server {
                 let forwarded =
                     is_proxy.then(|| find_forwarded_address(request.headers(), &trusted_proxies)).flatten();
                 let address = forwarded.or(addresses.map(|(peer, _)| peer.ip()));
-                request.extensions_mut().insert(address.map(ClientId::from).unwrap_or_default());
+                let client = address.map(ClientId::from).unwrap_or_default();
+                request.extensions_mut().insert(client);
                 let guard = shared.begin_request(&mut request);
-                Box::pin(handle_request(shared.clone(), guard, router.clone(), request))
+                Box::pin(
+                    REQUEST_CLIENT
+                        .scope(client, handle_request(shared.clone(), guard, router.clone(), request)),
+                )
             };
             let result = match socket.detect_http2().await {
                 // The box keeps the task of an HTTP/1 connection small.
