@@ -354,10 +354,9 @@ impl<'a> Runner<'a> {
         let Connections { has_reached_quorum, unreachable_peers } =
             self.mailbox.state.lock().connections.clone();
         if let Some(participant) = self.participant.as_mut().filter(|_| is_synced) {
-            // The next set certifies no result without t applications. A change does not harm that of a present member.
+            // The next set certifies no result without t applications. It may tolerate fewer failed ones than the present set.
             let application = self.resources.ledger.get_status().application;
-            let is_executing = application.is_none_or(|status| status.state == ApplicationState::Ready)
-                || self.resources.files.find_share_keys(ceremony.get_current_epoch()).is_some();
+            let is_executing = application.is_none_or(|status| status.state == ApplicationState::Ready);
             let has_history = is_executing && self.resources.reader.get_damaged_ranges().is_empty();
             let eligibility = Eligibility {
                 has_history,

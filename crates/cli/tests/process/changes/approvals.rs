@@ -95,15 +95,15 @@ fn assert_next_set_fails_drain(chain: &Chain) {
     });
 }
 
-#[test]
-fn drain_counts_a_joiner_without_application_as_absent() {
+/// Starts four validators and `joiner_count` joiners with the ledger, and also returns its command.
+fn start_ledger_chain(joiner_count: usize) -> (Chain, String) {
     let mut chain = Chain::new();
     let application_genesis = r#"{"chain_id": "ledger", "app_state": {"accounts": []}}"#;
     std::fs::write(chain.workspace.get_path("app.json"), application_genesis).unwrap();
     chain.create_genesis("--block-interval-ms 200 --application-genesis app.json");
-    (4..7).for_each(|node| chain.generate_keys(node, ""));
+    (4..4 + joiner_count).for_each(|node| chain.generate_keys(node, ""));
     let command = format!("{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}}");
-    for node in 0..7 {
+    for node in 0..4 + joiner_count {
         let options = match node {
             0..4 => format!("--share shares/share-{node}.key"),
             _ => format!("--upstream {}", chain.get_url(1)),
@@ -113,6 +113,30 @@ fn drain_counts_a_joiner_without_application_as_absent() {
         chain.spawn_nodes(&[node]);
     }
     chain.wait_for_members();
+    (chain, command)
+}
+
+#[test]
+fn change_waits_for_the_application_of_a_present_member() {
+    let (mut chain, command) = start_ledger_chain(1);
+    chain.kill_nodes(&[3]);
+    chain.edit_file(3, "config.toml", |text| text.replace(&command, "sleep 600"));
+    chain.spawn_nodes(&[3]);
+    chain.wait_until_ready(4, Role::Follower);
+    chain.approve_change(&[0, 1, 3, 4], "");
+    let status = chain.wait_for_missing_attestations(1);
+    chain.wait_for_change(3, |later| later.height > status.height + 15);
+    chain.wait_for_missing_attestations(1);
+
+    chain.kill_nodes(&[3]);
+    chain.edit_file(3, "config.toml", |text| text.replace("sleep 600", &command));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_next_epoch(&[0, 1, 3, 4]);
+}
+
+#[test]
+fn drain_counts_a_joiner_without_application_as_absent() {
+    let (mut chain, command) = start_ledger_chain(3);
     chain.wait_until_ready(6, Role::Follower);
     chain.workspace.run_until_success("drain --config node-6/config.toml");
     chain.approve_change(&[0, 4, 5, 6], "");
