@@ -26,7 +26,7 @@ use self::{next_quorum::NextQuorum, objections::Objections, trial_quorum::TrialQ
 use crate::{
     agreement::Permit,
     chain::Chain,
-    execution::count_overdue_results,
+    execution::{OVERDUE_BLOCK_COUNT, count_overdue_results},
     interface::CeremonyUpdate,
     message::{Message, Progress},
     overlay::{activity::is_region_inactive, context::Context, outbox::Outbox},
@@ -40,6 +40,8 @@ use crate::{
 const TRIAL_US: u64 = 20_000_000;
 /// With long block intervals, a trial lasts for this many blocks instead.
 const TRIAL_BLOCK_COUNT: u64 = 4;
+/// The same with an application. Results that need this validator must become overdue before the trial ends.
+const APPLICATION_TRIAL_BLOCK_COUNT: u64 = OVERDUE_BLOCK_COUNT + 2;
 /// The part of the normal block rate that a trial needs. The rest allows for a few failed proposers.
 const MIN_RATE_PERCENT: u64 = 90;
 /// Roles end about 8 views after the last commit vote. Faulty proposers can prevent that, and must not prevent the trial.
@@ -127,8 +129,10 @@ fn get_tolerance_us(timeouts: &Timeouts) -> u64 {
     (timeouts.staleness_us - timeouts.block_interval_us) / 4
 }
 
-fn get_trial_us(timeouts: &Timeouts) -> u64 {
-    TRIAL_US.max(TRIAL_BLOCK_COUNT * get_block_period_us(timeouts))
+fn get_trial_us(context: &Context) -> u64 {
+    let has_application = context.config.initial_app_height.is_some();
+    let block_count = if has_application { APPLICATION_TRIAL_BLOCK_COUNT } else { TRIAL_BLOCK_COUNT };
+    TRIAL_US.max(block_count * get_block_period_us(&context.timeouts))
 }
 
 fn is_needed(permit: &Permit, chain: &Chain) -> bool {
@@ -206,7 +210,7 @@ impl Drain {
         let timeouts = &context.timeouts;
         let max_release_us =
             MAX_RELEASE_VIEW_COUNT * (get_block_period_us(timeouts) + get_tolerance_us(timeouts));
-        let end_us = context.get_deadline_us(max_release_us + get_trial_us(timeouts));
+        let end_us = context.get_deadline_us(max_release_us + get_trial_us(context));
         self.objections.record_trial(sender, context.now.monotonic_us..end_us);
     }
 
@@ -388,7 +392,7 @@ impl Drain {
             }
             Phase::Trial { started_at_us, first_height } => {
                 let period_us = get_block_period_us(&context.timeouts);
-                let duration_us = get_trial_us(&context.timeouts);
+                let duration_us = get_trial_us(context);
                 if !outbox.timers.poll(started_at_us + duration_us) {
                     return Ok(phase);
                 }

@@ -38,11 +38,32 @@ pub struct Pool {
     last_entry_id: EntryId,
     /// No entry expires earlier.
     min_expiry_ms: u64,
-    /// The encoded bytes, by client and in all.
-    client_bytes: BTreeMap<ClientId, usize>,
-    total_bytes: usize,
+    /// Only of the clients that have an entry.
+    client_usages: BTreeMap<ClientId, Usage>,
+    total_usage: Usage,
+}
+
+/// The sums over some entries.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    entry_count: u64,
+    encoded_bytes: usize,
     /// Each amount is below 2^64.
-    total_gas: u128,
+    gas: u128,
+}
+
+impl Usage {
+    fn add_entry(&mut self, entry: &Entry) {
+        self.entry_count += 1;
+        self.encoded_bytes += entry.transaction.get_encoded_size();
+        self.gas += u128::from(entry.gas_wanted);
+    }
+
+    fn remove_entry(&mut self, entry: &Entry) {
+        self.entry_count -= 1;
+        self.encoded_bytes -= entry.transaction.get_encoded_size();
+        self.gas -= u128::from(entry.gas_wanted);
+    }
 }
 
 impl Pool {
@@ -73,30 +94,37 @@ impl Pool {
     }
 
     pub fn get_encoded_bytes(&self) -> usize {
-        self.total_bytes
+        self.total_usage.encoded_bytes
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.total_bytes + ENTRY_OVERHEAD_BYTES * self.entry_ids.len()
+        self.total_usage.encoded_bytes + ENTRY_OVERHEAD_BYTES * self.entry_ids.len()
     }
 
     pub fn get_work(&self) -> Work {
         Work {
             transaction_count: self.entry_ids.len() as u64,
-            gas: self.total_gas.try_into().unwrap_or(u64::MAX),
+            gas: self.total_usage.gas.try_into().unwrap_or(u64::MAX),
         }
     }
 
-    pub fn has_client(&self, client: ClientId) -> bool {
-        self.client_bytes.contains_key(&client)
+    /// Whether the entries of `client` take at most an equal part of `share`, or far less than one of the pool's work.
+    pub fn has_little_work(&self, client: ClientId, share: Work) -> bool {
+        let is_small = |own: u128, total: u128, share: u64| {
+            own * self.client_usages.len() as u128 <= (total / LIGHT_DIVISOR as u128).max(share.into())
+        };
+        self.client_usages.get(&client).is_none_or(|own| {
+            is_small(own.entry_count.into(), self.total_usage.entry_count.into(), share.transaction_count)
+                && is_small(own.gas, self.total_usage.gas, share.gas)
+        })
     }
 
     /// Whether the client of `entry` would hold far less than an equal part with it, and with `waiting_bytes` more.
     pub fn is_light(&self, entry: &Entry, waiting_bytes: usize) -> bool {
-        let client_bytes = self.client_bytes.get(&entry.client).copied().unwrap_or(0);
-        let client_count = self.client_bytes.len() + usize::from(client_bytes == 0);
+        let client_bytes = self.client_usages.get(&entry.client).map_or(0, |usage| usage.encoded_bytes);
+        let client_count = self.client_usages.len() + usize::from(client_bytes == 0);
         (client_bytes + waiting_bytes + entry.transaction.get_encoded_size()) * client_count
-            <= self.total_bytes / LIGHT_DIVISOR
+            <= self.total_usage.encoded_bytes / LIGHT_DIVISOR
     }
 
     /// In order of acceptance.
@@ -106,12 +134,10 @@ impl Pool {
 
     /// The pool must not contain `entry`.
     pub fn insert(&mut self, entry: Entry) -> (EntryId, &Entry) {
-        let size = entry.transaction.get_encoded_size();
         self.last_entry_id += 1;
         self.min_expiry_ms = self.min_expiry_ms.min(entry.transaction.expires_at_ms);
-        self.total_bytes += size;
-        self.total_gas += u128::from(entry.gas_wanted);
-        *self.client_bytes.entry(entry.client).or_default() += size;
+        self.total_usage.add_entry(&entry);
+        self.client_usages.entry(entry.client).or_default().add_entry(&entry);
         self.entry_ids.insert(entry.id, self.last_entry_id);
         (self.last_entry_id, self.slots.push_back_mut((self.last_entry_id, None)).1.insert(entry))
     }
@@ -126,13 +152,11 @@ impl Pool {
         if self.slots.len() > 2 * self.entry_ids.len() {
             self.slots.retain(|(_, entry)| entry.is_some());
         }
-        let size = entry.transaction.get_encoded_size();
-        self.total_bytes -= size;
-        self.total_gas -= u128::from(entry.gas_wanted);
-        let client_bytes = self.client_bytes.get_mut(&entry.client).expect("the client has an entry");
-        *client_bytes -= size;
-        if *client_bytes == 0 {
-            self.client_bytes.remove(&entry.client);
+        self.total_usage.remove_entry(&entry);
+        let usage = self.client_usages.get_mut(&entry.client).expect("the client has an entry");
+        usage.remove_entry(&entry);
+        if usage.entry_count == 0 {
+            self.client_usages.remove(&entry.client);
         }
     }
 

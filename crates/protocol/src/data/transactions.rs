@@ -56,8 +56,16 @@ impl Transactions {
 
     /// Fails while the full certificates or the application are behind. The lane shows the work of the other entry
     /// validators, and the pool what has not reached a batch.
-    fn check_backlogs(&self, client: ClientId, chain: &Chain) -> Result<(), Refusal> {
-        let has_room = |backlog: Work| backlog.has_room(self.max_work, !self.pool.has_client(client));
+    fn check_backlogs(&self, client: ClientId, chain: &Chain, context: &Context) -> Result<(), Refusal> {
+        let has_room = |backlog: Work| {
+            // The parts of all entry validators are one block together, so light clients leave each other room.
+            let entry_count = context.config.topology.validator_count as u64;
+            let share = Work {
+                transaction_count: self.max_work.transaction_count / entry_count,
+                gas: self.max_work.gas / entry_count,
+            };
+            backlog.has_room(self.max_work, self.pool.has_little_work(client, share))
+        };
         let has_execution_room = self.max_work == Work::UNLIMITED
             || (has_room(self.pool.get_work()) && has_room(self.lanes.sum_open_work()));
         if has_execution_room && !chain.get_windows().is_backlog_full() {
@@ -108,7 +116,7 @@ impl Transactions {
         if self.is_accepted(&entry, chain) {
             return Ok(Admission::Accepted);
         }
-        self.check_backlogs(entry.client, chain)?;
+        self.check_backlogs(entry.client, chain, context)?;
         if self.max_work.gas == u64::MAX {
             entry.gas_wanted = 0;
         }
@@ -167,7 +175,7 @@ impl Transactions {
             let result = if is_new {
                 self.check_lifetime(&entry, context)
                     .and(self.check_expiry(&entry, context))
-                    .and(self.check_backlogs(client, chain))
+                    .and(self.check_backlogs(client, chain, context))
             } else {
                 Ok(())
             };

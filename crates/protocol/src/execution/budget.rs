@@ -24,10 +24,10 @@ pub struct Work {
 impl Work {
     pub const UNLIMITED: Self = Self { transaction_count: u64::MAX, gas: u64::MAX };
 
-    /// Whether `self`, as a backlog, leaves room for a submission if a block takes `limit`. A client without a pending
-    /// transaction gets twice the room, so that a heavy one cannot keep it out.
-    pub fn has_room(self, limit: Self, is_client_idle: bool) -> bool {
-        let block_count = BACKLOG_BLOCK_COUNT << u32::from(is_client_idle);
+    /// Whether `self`, as a backlog, leaves room for a submission if a block takes `limit`. A light client
+    /// gets twice the room, so that a heavy one cannot keep it out.
+    pub fn has_room(self, limit: Self, is_client_light: bool) -> bool {
+        let block_count = BACKLOG_BLOCK_COUNT << u32::from(is_client_light);
         self.transaction_count / block_count < limit.transaction_count
             && self.gas / block_count < limit.gas.max(1)
     }

@@ -33,7 +33,7 @@ use crate::{
 /// Up to this size all validators are connected, and a proposer adds their votes as quickly as a combiner would.
 const MAX_DIRECT_SET_SIZE: usize = 40;
 /// The votes go to a collector too while this many blocks are uncertified. Usually two or three are.
-const OVERDUE_BLOCK_COUNT: u64 = 6;
+pub const OVERDUE_BLOCK_COUNT: u64 = 6;
 /// The term of a collector. Each new one is dialed by all validators.
 const COLLECTOR_VIEW_COUNT: u64 = 4;
 

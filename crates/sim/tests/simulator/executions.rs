@@ -290,6 +290,22 @@ fn drain_fails_without_a_refusal_if_results_need_the_validator() -> TestResult {
 }
 
 #[test]
+fn drain_sees_overdue_results_at_long_block_intervals() -> TestResult {
+    for block_interval_ms in [5000, 20_000] {
+        let config = Config { block_interval_ms, initial_app_height: Some(INITIAL_HEIGHT), ..Config::new(4) };
+        let mut simulation = Simulation::new(config);
+        wait_until_ready(&mut simulation, &[0, 1, 2, 3], 100 * SECOND)?;
+        let mut operator = Operator::new(simulation);
+        let dead = ApplicationBehavior { is_running: false, ..Default::default() };
+        restart_applications(&mut operator.simulation, 0..1, dead);
+        operator.run_for(2 * block_interval_ms * MILLISECOND)?;
+        assert!(matches!(operator.drain_validator(3)?, Err(DrainError::ResultsOverdue { .. })));
+        operator.simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn quorum_margin_counts_only_validators_whose_application_is_ready() -> TestResult {
     let mut simulation = start_with_application(Config::new(7))?;
     for stopped_count in [1, 2, 3, 0] {
@@ -374,6 +390,30 @@ fn blocks_keep_to_max_block_gas_and_the_excess_is_refused() -> TestResult {
         assert!((300..700).contains(&ids.len()), "an entry validator accepted {} transactions", ids.len());
         assert_order(&simulation, &ids);
     }
+    simulation.finish()
+}
+
+#[test]
+fn light_client_with_pending_transactions_is_accepted_beside_a_full_gas_backlog() -> TestResult {
+    let mut simulation = start_with_application(Config::new(4))?;
+    let behavior = ApplicationBehavior { max_block_gas: Some(20_000), ..Default::default() };
+    restart_applications(&mut simulation, 0..4, behavior);
+    simulation.run_for(SECOND)?;
+    let (mut refusal_count, mut light_ids) = (0, Vec::new());
+    for _ in 0..50 {
+        for _ in 0..200 {
+            let transaction = simulation.create_transaction(100, 60_000);
+            refusal_count += usize::from(simulation.submit(0, &transaction).unwrap().is_err());
+        }
+        let transaction = simulation.create_transaction(100, 60_000);
+        assert_eq!(simulation.submit_as(ClientId(1), 0, &transaction), Some(Ok(())));
+        light_ids.push(transaction.compute_id());
+        simulation.run_for(200 * MILLISECOND)?;
+    }
+    assert!(refusal_count > 1000, "the heavy client had {refusal_count} refusals");
+    simulation.wait_until("the light client's transactions are final", 10 * SECOND, |simulation| {
+        light_ids.iter().all(|id| simulation.is_included(id))
+    })?;
     simulation.finish()
 }
 
