@@ -10,6 +10,8 @@ use crate::{execution::Work, overlay::context::Context};
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The light clients together have at most this fraction of the pool.
 const LIGHT_DIVISOR: usize = 8;
+/// The pool remembers this many further clients that have sent one entry.
+const MAX_RESENDER_COUNT: usize = 7;
 
 /// Numbers the entries in order of acceptance.
 pub type EntryId = u64;
@@ -41,6 +43,8 @@ pub struct Pool {
     /// Only of the clients that have an entry.
     client_usages: BTreeMap<ClientId, Usage>,
     total_usage: Usage,
+    /// The other clients for which an entry was accepted. A follower forwards by client, so their order needs it too.
+    resenders: BTreeMap<EntryId, Vec<ClientId>>,
 }
 
 /// The sums over some entries.
@@ -98,7 +102,7 @@ impl Pool {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.total_usage.encoded_bytes + ENTRY_OVERHEAD_BYTES * self.entry_ids.len()
+        self.total_usage.encoded_bytes + ENTRY_OVERHEAD_BYTES * (self.entry_ids.len() + self.resenders.len())
     }
 
     pub fn get_work(&self) -> Work {
@@ -132,6 +136,23 @@ impl Pool {
         self.slots.iter().filter_map(|(entry_id, entry)| Some((*entry_id, entry.as_ref()?)))
     }
 
+    /// Iterates over the clients that have sent `entry`, which has `entry_id`.
+    pub fn iter_senders(&self, entry_id: EntryId, entry: &Entry) -> impl Iterator<Item = ClientId> {
+        std::iter::once(entry.client).chain(self.resenders.get(&entry_id).into_iter().flatten().copied())
+    }
+
+    /// Notes that `client` has sent the transaction `id`. Returns whether the pool contains that.
+    pub fn record_resend(&mut self, id: &Hash, client: ClientId) -> bool {
+        let Some(&entry_id) = self.entry_ids.get(id) else { return false };
+        if self.get_entry(entry_id).is_some_and(|entry| entry.client != client) {
+            let clients = self.resenders.entry(entry_id).or_default();
+            if clients.len() < MAX_RESENDER_COUNT && !clients.contains(&client) {
+                clients.push(client);
+            }
+        }
+        true
+    }
+
     /// The pool must not contain `entry`.
     pub fn insert(&mut self, entry: Entry) -> (EntryId, &Entry) {
         self.last_entry_id += 1;
@@ -152,6 +173,7 @@ impl Pool {
         if self.slots.len() > 2 * self.entry_ids.len() {
             self.slots.retain(|(_, entry)| entry.is_some());
         }
+        self.resenders.remove(&entry_id);
         self.total_usage.remove_entry(&entry);
         let usage = self.client_usages.get_mut(&entry.client).expect("the client has an entry");
         usage.remove_entry(&entry);

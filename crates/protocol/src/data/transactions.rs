@@ -49,8 +49,9 @@ impl Transactions {
         self.pool.get_length()
     }
 
-    fn is_accepted(&self, entry: &Entry, chain: &Chain) -> bool {
-        self.pool.contains(&entry.id)
+    /// Returns whether `entry` is a copy of a pending or final transaction.
+    fn accept_copy(&mut self, entry: &Entry, chain: &Chain) -> bool {
+        self.pool.record_resend(&entry.id, entry.client)
             || chain.read_transaction_index().get_height(&entry.id, entry.transaction.expires_at_ms).is_some()
     }
 
@@ -113,7 +114,7 @@ impl Transactions {
         chain: &Chain,
         context: &Context,
     ) -> Result<Admission, Refusal> {
-        if self.is_accepted(&entry, chain) {
+        if self.accept_copy(&entry, chain) {
             return Ok(Admission::Accepted);
         }
         self.check_backlogs(entry.client, chain, context)?;
@@ -171,7 +172,7 @@ impl Transactions {
         while self.has_credit(context)
             && let Some((entry, ticket)) = self.queue.take_submission(context)
         {
-            let (client, is_new) = (entry.client, !self.is_accepted(&entry, chain));
+            let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
             let result = if is_new {
                 self.check_lifetime(&entry, context)
                     .and(self.check_expiry(&entry, context))

@@ -93,10 +93,17 @@ impl Forwarder {
             scan_at: None,
         };
         for (entry_id, entry) in pool.iter() {
-            let key = StreamKey { client: entry.client, hop_count: 0 };
-            forwarder.update_stream(key, context, |stream| {
-                stream.insert_entry(entry_id, entry.clone(), Delivery::Accepted, context)
-            });
+            // ORDER: each stream is a prefix of what was accepted for its client, whoever sent it first.
+            for client in pool.iter_senders(entry_id, entry) {
+                forwarder.update_stream(StreamKey { client, hop_count: 0 }, context, |stream| {
+                    stream.insert_entry(
+                        entry_id,
+                        Entry { client, ..entry.clone() },
+                        Delivery::Accepted,
+                        context,
+                    )
+                });
+            }
         }
         forwarder
     }
@@ -108,7 +115,7 @@ impl Forwarder {
         slots.sort_by_key(|slot| slot.entry_id);
         let mut pool = Pool::default();
         for slot in slots {
-            if !pool.contains(&slot.entry.id) {
+            if !pool.record_resend(&slot.entry.id, slot.entry.client) {
                 pool.insert(slot.entry.clone());
             }
         }

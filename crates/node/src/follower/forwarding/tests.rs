@@ -288,3 +288,18 @@ fn heavy_clients_leave_a_connection_to_a_light_one_and_keep_their_turn() {
     fixture.forwarder.finish_batch(heavy_batches[0].key, &[Accepted; 50], fixture.context);
     assert_eq!(fixture.expect_batch(0, &numbers).key.client, ClientId(13));
 }
+
+#[test]
+fn inherited_transactions_are_in_the_stream_of_each_client_that_sent_them() {
+    let (mut fixture, mut pool) = (Fixture::new(1, 0..0), Pool::default());
+    for (number, first, second) in [(0, 1, 2), (1, 2, 1), (2, 1, 2)] {
+        let transaction = build_transaction(number, 4);
+        let id = transaction.compute_id();
+        pool.insert(Entry { id, transaction, gas_wanted: 0, client: ClientId(first) });
+        assert!(pool.record_resend(&id, ClientId(second)));
+    }
+    let pool = Forwarder::new(OWN_ID, pool, fixture.context).into_pool();
+    fixture.forwarder = Forwarder::new(OWN_ID, pool, fixture.context);
+    fixture.expect_batch(0, &[0, 1, 2]);
+    fixture.expect_batch(0, &[0, 1, 2]);
+}
