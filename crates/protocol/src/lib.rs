@@ -39,6 +39,7 @@ mod presigning;
 mod process_state;
 mod readiness;
 mod recovery;
+mod repair_waits;
 mod routing;
 mod schedule;
 mod shutdown;

@@ -12,6 +12,7 @@ use crate::{
     coding::StripeSet,
     message::{LaneMessage, Message},
     overlay::{backoff::Backoff, outbox::Outbox},
+    repair_waits::{get_fetch_us, get_local_fetch_us, limit_wait_us},
 };
 
 /// The turn of the members of a host that are not its repairers. They pass nothing on, and by then a batch that no cut needs
@@ -156,8 +157,8 @@ impl Pulls {
     /// The time at which a missing stripe trails the others by their spread and `quarter_count` quarters of `local_us`.
     pub fn get_overdue_us(&self, quarter_count: u64, tree: &Tree) -> u64 {
         self.started_at_us
-            + 2 * self.get_spread_us().min(tree.context.timeouts.pull_us.max(self.expected_spread_us))
-            + quarter_count * tree.context.timeouts.local_us / 4
+            + 2 * self.get_spread_us().min(get_fetch_us(tree.context).max(self.expected_spread_us))
+            + quarter_count * get_local_fetch_us(tree.context) / 4
     }
 
     /// Requests as many `missing` stripes as complete the `held` ones, once they are overdue.
@@ -189,7 +190,7 @@ impl Pulls {
         // One stalled host would otherwise delay its whole region. No stripe is urgent while others still arrive,
         // and one arrival shows no spread.
         let is_urgent = is_awaited && tree.is_repair_cheap() && !self.get_unrelayed(tree).is_empty();
-        let step_us = tree.context.timeouts.local_us / 8;
+        let step_us = get_local_fetch_us(tree.context) / 8;
         let settled_us =
             self.get_spread_us().max(self.arrivals_us.iter().skip(1).next_back().copied().unwrap_or(step_us));
         // What a repairer pushes reaches a cell's relay one hop later.
@@ -208,7 +209,7 @@ impl Pulls {
             return;
         }
         let remote = self.request_stripes(false, (held | local, missing - local), tree, outbox);
-        let timeout_us = tree.context.get_pull_us();
+        let timeout_us = limit_wait_us(tree.context.get_pull_us(), tree.context);
         if tree.proposal.layout.count_needed(held | local | remote) > 0
             && outbox.timers.poll(remote_at_us + timeout_us)
             && let Some(attempt) = self.query_backoff.poll(timeout_us, &mut outbox.timers)
@@ -239,7 +240,7 @@ impl Pulls {
         let overdue_at_us = *self.overdue_at_us.get_or_insert(tree.context.now.monotonic_us);
         !self.is_missed_by_host(tree)
             || self.sources.iter().any(|source| tree.shares_host(source.peer))
-            || outbox.timers.poll(overdue_at_us + rank * tree.context.timeouts.pull_us)
+            || outbox.timers.poll(overdue_at_us + rank * get_fetch_us(tree.context))
     }
 
     /// Uses the sources of this region if `is_local`, and otherwise the others. Returns what is requested from them.
@@ -251,8 +252,10 @@ impl Pulls {
         outbox: &mut Outbox,
     ) -> StripeSet {
         let (context, timeouts) = (tree.context, &tree.context.timeouts);
-        let timeout_us =
-            2 * (timeouts.local_us + self.get_spread_us() + if is_local { 0 } else { timeouts.delay_us });
+        let timeout_us = 2
+            * (get_local_fetch_us(context)
+                + self.get_spread_us()
+                + if is_local { 0 } else { timeouts.delay_us });
         let prefers_host = self.is_missed_by_host(tree);
         let backoff = &mut self.answer_backoffs[usize::from(is_local)];
         let mut sources =

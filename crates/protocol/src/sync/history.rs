@@ -16,6 +16,7 @@ use crate::{
     chain::{Chain, get_memory_size},
     log::Log,
     overlay::{context::Context, outbox::Outbox},
+    repair_waits::get_fetch_us,
 };
 
 /// Beyond this size of the buffer, only the next height is requested. At twice the size, only it is accepted.
@@ -137,7 +138,7 @@ impl HistoryFetcher {
         if target_height <= full_height + 2 {
             self.grace.take_if(|(height, _)| *height != full_height);
             let (_, since_us) = self.grace.get_or_insert((full_height, context.now.monotonic_us));
-            if !outbox.timers.poll(*since_us + context.timeouts.pull_us) {
+            if !outbox.timers.poll(*since_us + get_fetch_us(context)) {
                 return;
             }
         }

@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_types::{Hash, Height, ValidatorIndex};
 
-use crate::overlay::context::Context;
+use crate::{overlay::context::Context, repair_waits::get_fetch_us};
 
 /// Each validator serves this many others, within its budget for transfers.
 const FAN_OUT: usize = 2;
@@ -27,7 +27,7 @@ const LAG_DIVISOR: u64 = 4;
 const MIN_BYTES_PER_US: u64 = 1;
 
 pub fn get_query_interval_us(context: &Context) -> u64 {
-    3 * context.timeouts.pull_us
+    3 * get_fetch_us(context)
 }
 
 /// How far a catch-up has come.

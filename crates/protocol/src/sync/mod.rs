@@ -8,6 +8,8 @@ mod repair;
 mod stripe_pause;
 mod transfers;
 
+use std::ops::RangeInclusive;
+
 use tiercert_types::{Hash, Height, Statement, ValidatorIndex};
 
 use self::{
@@ -17,7 +19,7 @@ use self::{
     repair::Repair,
     stripe_pause::StripePause,
 };
-pub use self::{pending::ViewStatus, transfers::StoredBlock};
+pub use self::{neighbours::build_announcement, pending::ViewStatus, transfers::StoredBlock};
 use crate::{
     chain::Chain,
     log::Log,
@@ -87,6 +89,18 @@ impl Fetcher {
         self.history.transfers.handle_acknowledgement(sender, from_height);
     }
 
+    /// Takes an announcement, which also refuses a request for other heights.
+    pub fn handle_stored_heights(
+        &mut self,
+        sender: ValidatorIndex,
+        heights: RangeInclusive<Height>,
+        context: &Context,
+    ) {
+        self.history.transfers.handle_stored_heights(sender, &heights, context);
+        self.repair.transfers.handle_stored_heights(sender, &heights, context);
+        self.neighbours.handle_announcement(sender, heights, context);
+    }
+
     pub fn take_next_block(&mut self, chain: &mut Chain, log: &Log) -> Option<StoredBlock> {
         let stored = self.history.take_next_block(chain, log);
         chain.set_fetched_bytes(self.history.buffer_bytes);
@@ -116,7 +130,7 @@ impl Fetcher {
             };
             self.history.poll(self.pending.source, limits, &mut self.neighbours, chain, context, outbox);
         }
-        self.stripe_pause.poll(&self.history, chain, context, outbox);
+        self.stripe_pause.poll(status.is_link_slow, &self.history, chain, context, outbox);
         if log.get_syncing_bytes() < MAX_ANSWER_BYTES {
             self.repair.poll(&mut self.neighbours, chain, context, outbox);
         }

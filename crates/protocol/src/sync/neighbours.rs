@@ -17,6 +17,7 @@ use crate::{
     log::Log,
     message::{Message, QueryReason},
     overlay::{context::Context, outbox::Outbox},
+    repair_waits::get_local_fetch_us,
 };
 
 /// The validators of other hosts that one query asks.
@@ -41,7 +42,7 @@ pub struct Neighbours {
 }
 
 /// The latest heights that can be read from the disk without a gap.
-fn build_announcement<C: Clone, F, B>(chain: &Chain, log: &Log) -> Message<C, F, B> {
+pub fn build_announcement<C: Clone, F, B>(chain: &Chain, log: &Log) -> Message<C, F, B> {
     Message::StoredHeights { first: chain.damage.get_first_readable_height(), last: log.get_synced_height() }
 }
 
@@ -149,7 +150,7 @@ impl Neighbours {
 
     /// It is computed anew each time, so that it follows `local_us`.
     fn get_answer_deadline_us(&self, context: &Context) -> u64 {
-        self.first_query_at_us.map_or(0, |sent_at_us| sent_at_us + 2 * context.timeouts.local_us)
+        self.first_query_at_us.map_or(0, |sent_at_us| sent_at_us + 2 * get_local_fetch_us(context))
     }
 
     /// Sends a query if one is due, or if its `reason` has changed.

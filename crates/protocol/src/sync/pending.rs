@@ -8,6 +8,7 @@ use crate::{
     chain::Chain,
     message::{MAX_ANSWER_BLOCKS, Message, Progress},
     overlay::{backoff::Backoff, context::Context, outbox::Outbox},
+    repair_waits::{get_fetch_us, limit_wait_us},
 };
 
 /// Paces the requests for one goal. The attempts start anew when the goal changes.
@@ -22,7 +23,7 @@ impl<T: PartialEq> Pull<T> {
     fn poll(
         &mut self,
         goal: Option<T>,
-        first_delay_us: u64,
+        (first_delay_us, retry_us): (u64, u64),
         context: &Context,
         outbox: &mut Outbox,
     ) -> Option<u32> {
@@ -31,8 +32,13 @@ impl<T: PartialEq> Pull<T> {
         }
         self.goal.as_ref()?;
         self.retry.limit_first_delay(first_delay_us, &outbox.timers);
-        self.retry.poll(context.get_pull_us(), &mut outbox.timers)
+        self.retry.poll(retry_us, &mut outbox.timers)
     }
+}
+
+/// The delays of a pull for something that is known to exist. The first is `half_count` halves of `get_fetch_us`.
+fn get_repair_delays_us(half_count: u64, context: &Context) -> (u64, u64) {
+    (get_fetch_us(context) * half_count / 2, limit_wait_us(context.get_pull_us(), context))
 }
 
 /// Returns a signer of the block's certificate in odd attempts. Every other one is of another region, since those of
@@ -127,7 +133,7 @@ impl PendingFetcher {
         };
         let view_attempt = self.view.poll(
             (!status.is_querying).then_some((view, status.has_proposal, context.is_isolated())),
-            first_delay_us,
+            (first_delay_us, context.get_pull_us()),
             context,
             outbox,
         );
@@ -137,7 +143,7 @@ impl PendingFetcher {
                 Some(Missing::Proof(view)) if !windows.is_far_behind() => Some(view),
                 _ => None,
             });
-        let proof_attempt = self.proof.poll(missing_proof, timeouts.pull_us / 2, context, outbox);
+        let proof_attempt = self.proof.poll(missing_proof, get_repair_delays_us(1, context), context, outbox);
 
         // Between the three levels, the lowest height that lacks a certificate must keep moving.
         let (preliminary_height, full_height) = (chain.get_preliminary_height(), chain.get_full_height());
@@ -148,7 +154,8 @@ impl PendingFetcher {
             (preliminary_height, preliminary_height)
         };
         let goal = Some(goal).filter(|(_, lowest)| *lowest < windows.get_top_height());
-        let certificate_attempt = self.certificates.poll(goal, 4 * timeouts.pull_us, context, outbox);
+        let certificate_attempt =
+            self.certificates.poll(goal, (4 * timeouts.pull_us, context.get_pull_us()), context, outbox);
 
         if let Some(attempt) = view_attempt.max(proof_attempt).max(certificate_attempt) {
             let has_proposal = status.has_proposal;
@@ -181,8 +188,8 @@ impl PendingFetcher {
         let mut hashes = tree.iter_final().rev().map(|id| id.block_hash).chain(needed);
         let missing_hash = is_enabled.then(|| hashes.find(|hash| tree.get_block(hash).is_none())).flatten();
         // Pulled stripes cross a long link once for a region, and a pulled block once for each validator.
-        let first_delay_us = context.timeouts.pull_us * if status.is_assembling { 6 } else { 1 } / 2;
-        let attempt = self.block.poll(missing_hash, first_delay_us, context, outbox);
+        let delays_us = get_repair_delays_us(if status.is_assembling { 6 } else { 1 }, context);
+        let attempt = self.block.poll(missing_hash, delays_us, context, outbox);
         match missing_hash.zip(attempt) {
             Some((block_hash, attempt)) => {
                 let signer = select_host_source(block_hash, attempt, context).or_else(|| match attempt {

@@ -24,6 +24,8 @@ const UNREPAIRED_VIEW_COUNT: u64 = 2;
 /// Between these numbers of view timeouts after a pause, a smaller lag begins another.
 const RETRY_VIEW_COUNT: u64 = 5;
 const RESUMPTION_VIEW_COUNT: u64 = 8;
+/// The relays of a host keep their stripes while they lack at most this many backlogs, 16 s by default.
+const MAX_RELAY_BACKLOG_COUNT: u64 = 4;
 
 /// Times are monotonic.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +43,8 @@ enum Phase {
 #[derive(Default)]
 pub struct StripePause {
     phase: Phase,
+    /// Whether other validators of this host get their stripes through this one.
+    is_host_relay: bool,
     /// Whether the last resumption fell far behind with a single request, so that one path may be the bottleneck.
     needs_parallel_requests: bool,
     /// The highest saved height, and the monotonic time of its certificate.
@@ -50,9 +54,22 @@ pub struct StripePause {
     renew_at_us: u64,
 }
 
+fn is_host_relay(context: &Context) -> bool {
+    let (index, topology) = (context.config.index, &context.config.topology);
+    let cell = topology.get_cell(index);
+    topology.is_host_cell(cell)
+        && context.get_current_roles().relays.get_cell_repairers(cell).contains(&index)
+}
+
 impl StripePause {
     pub fn is_active(&self) -> bool {
         matches!(self.phase, Phase::Paused { .. })
+    }
+
+    /// Whether the peers are asked to send no stripes. A relay of a host keeps them: otherwise no member of a lagging host
+    /// could return to the stripes before the last of its relays had.
+    fn is_withholding(&self) -> bool {
+        self.is_active() && !self.is_host_relay
     }
 
     /// Whether a pause has just ended. The link may then be overloaded, so that stripes are late without being lost.
@@ -70,7 +87,7 @@ impl StripePause {
 
     /// Notes that `sender` has sent stripes. Only such peers are asked, so that no further connection is needed.
     pub fn record_stripes(&mut self, sender: ValidatorIndex, outbox: &mut Outbox) {
-        if self.is_active() && self.paused_peers.insert(sender) {
+        if self.is_withholding() && self.paused_peers.insert(sender) {
             outbox.send([sender], Message::StripePause { is_paused: true });
         }
     }
@@ -112,7 +129,14 @@ impl StripePause {
         }
     }
 
-    pub fn poll(&mut self, history: &HistoryFetcher, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    pub fn poll(
+        &mut self,
+        is_link_slow: bool,
+        history: &HistoryFetcher,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
         self.update_phase(history, chain, context, &mut outbox.timers);
         if chain.get_highest_saved() > self.saved.0 {
             self.saved = (chain.get_highest_saved(), context.now.monotonic_us);
@@ -123,7 +147,12 @@ impl StripePause {
             outbox.batch_pulls_at_us = (started_at_us + UNREPAIRED_VIEW_COUNT * view_us)
                 .min(self.saved.1 + context.timeouts.get_overdue_us());
         }
-        if !self.is_active() {
+        let max_relay_lag = MAX_RELAY_BACKLOG_COUNT * chain.get_windows().get_max_backlog();
+        self.is_host_relay = self.is_active()
+            && !is_link_slow
+            && chain.get_highest_saved() <= chain.get_full_height() + max_relay_lag
+            && is_host_relay(context);
+        if !self.is_withholding() {
             if !self.paused_peers.is_empty() {
                 outbox
                     .send(std::mem::take(&mut self.paused_peers), Message::StripePause { is_paused: false });

@@ -18,17 +18,18 @@ use super::neighbours::Holders;
 use crate::{
     message::{FullProof, MAX_ANSWER_BLOCKS, MAX_ANSWER_BYTES, Message},
     overlay::{context::Context, outbox::Outbox},
+    repair_waits::get_fetch_us,
     time::Timers,
 };
 
 /// The most requests that are not overdue. The transport's receive buffers hold their answers.
 pub const MAX_REQUEST_COUNT: usize = 4;
-/// A peer of this host is slow if one answer takes this many times `pull_us`: 2.4 s, or about 1 MB/s.
+/// A peer of this host is slow if one answer takes this many times [`get_fetch_us`]: 2.4 s, or about 1 MB/s.
 const SLOW_HOST_PULL_COUNT: u64 = 16;
-/// The link is slow if a block takes this many times `pull_us` from each of two peers.
+/// The link is slow if a block takes this many times [`get_fetch_us`] from each of two peers.
 const SLOW_LINK_PULL_COUNT: u64 = 2;
 /// An answer cannot be cancelled, so a duplicate one occupies its link to the end. Requests therefore start with this many
-/// blocks, and grow only while their answers take less than `MAX_ANSWER_PULL_COUNT` times `pull_us`.
+/// blocks, and grow only while their answers take less than `MAX_ANSWER_PULL_COUNT` times [`get_fetch_us`].
 const INITIAL_BATCH_LENGTH: usize = 4;
 const MAX_ANSWER_PULL_COUNT: u64 = 2 * SLOW_HOST_PULL_COUNT;
 /// The rate at which a large block is expected, at 1 MB/s. It includes the growth of the transport's rate on an unused path.
@@ -54,6 +55,8 @@ struct Request {
     sent_at_us: u64,
     is_acknowledged: bool,
     is_overdue: bool,
+    /// Whether the peer has answered that it lacks the first height.
+    is_refused: bool,
     /// The `backoff_level` of all requests when this one was sent.
     backoff_level: u32,
     /// Whether it is the first request of this catch-up to a peer of another region.
@@ -125,7 +128,7 @@ pub struct Transfers {
     pub appended_bytes: usize,
     /// Replaces `INITIAL_BATCH_LENGTH` after the first answer or timeout.
     batch_length: Option<usize>,
-    /// Whether the last answer from this host took more than `SLOW_HOST_PULL_COUNT` times `pull_us`.
+    /// Whether the last answer from this host took more than `SLOW_HOST_PULL_COUNT` times [`get_fetch_us`].
     was_host_slow: bool,
     durations: BlockDurations,
     /// The timeouts since the last completed request.
@@ -138,6 +141,8 @@ pub struct Transfers {
     used_remote_peers: BTreeSet<ValidatorIndex>,
     /// Whether `MIN_STALLED_REQUEST_COUNT` requests had no progress at the last poll.
     is_stalled: bool,
+    /// The monotonic times at which the requests that a refusal has ended early would have become overdue.
+    refusal_deadlines_us: Vec<u64>,
 }
 
 impl Transfers {
@@ -166,7 +171,7 @@ impl Transfers {
     /// Whether `height` is in a request whose answer has begun, however slowly. On a slow link the acknowledgement from
     /// another region suffices, since those paths share the link unevenly.
     pub fn is_arriving(&self, height: Height, context: &Context) -> bool {
-        let is_link_slow = self.durations.get_common_us() > SLOW_LINK_PULL_COUNT * context.timeouts.pull_us;
+        let is_link_slow = self.durations.get_common_us() > SLOW_LINK_PULL_COUNT * get_fetch_us(context);
         self.requests.iter().any(|request| {
             (request.received_count > 0 || (is_link_slow && request.awaits_remote_block(context)))
                 && request.heights.contains(&height)
@@ -191,14 +196,14 @@ impl Transfers {
 
     /// Takes a `request` whose peer has sent all that was missing.
     fn record_answer(&mut self, request: &Request, context: &Context) {
-        let (elapsed_us, pull_us) = (request.progress_at_us - request.sent_at_us, context.timeouts.pull_us);
+        let (elapsed_us, fetch_us) = (request.progress_at_us - request.sent_at_us, get_fetch_us(context));
         let length = request.received_count as usize;
-        self.batch_length = Some(match elapsed_us < MAX_ANSWER_PULL_COUNT * pull_us {
+        self.batch_length = Some(match elapsed_us < MAX_ANSWER_PULL_COUNT * fetch_us {
             true => self.get_batch_length().max(2 * length),
             false => length / 2,
         });
         if context.config.shares_host(request.peer) {
-            self.was_host_slow = elapsed_us >= SLOW_HOST_PULL_COUNT * pull_us;
+            self.was_host_slow = elapsed_us >= SLOW_HOST_PULL_COUNT * fetch_us;
         }
     }
 
@@ -210,7 +215,7 @@ impl Transfers {
         is_duplicate: bool,
         context: &Context,
     ) {
-        let expected_us = self.durations.get_latest_us().max(context.timeouts.pull_us);
+        let expected_us = self.durations.get_latest_us().max(get_fetch_us(context));
         let now_us = context.now.monotonic_us;
         if let Some(request) = self.abandoned.remove(&sender).filter(|request| request.covers(sender, height))
         {
@@ -258,9 +263,31 @@ impl Transfers {
         }
     }
 
+    /// Makes a request overdue at once if `sender` stores only other heights. At most `MAX_REQUEST_COUNT` end early within
+    /// one timeout, since every peer may lack the height.
+    pub fn handle_stored_heights(
+        &mut self,
+        sender: ValidatorIndex,
+        stored: &RangeInclusive<Height>,
+        context: &Context,
+    ) {
+        self.refusal_deadlines_us.retain(|&deadline_us| deadline_us > context.now.monotonic_us);
+        let is_refused = |request: &Request| {
+            request.peer == sender
+                && !(request.is_acknowledged || request.is_overdue || request.is_refused)
+                && !stored.contains(request.heights.start())
+        };
+        if self.refusal_deadlines_us.len() < MAX_REQUEST_COUNT
+            && let Some(index) = self.requests.iter().position(is_refused)
+        {
+            self.refusal_deadlines_us.push(self.get_deadlines_us(&self.requests[index], context).0);
+            self.requests[index].is_refused = true;
+        }
+    }
+
     /// The time that earlier blocks allow for `request`, up to its next block.
     fn get_expected_us(&self, request: &Request, context: &Context) -> u64 {
-        3 * (context.timeouts.pull_us + self.durations.get_common_us() * (request.received_count + 1))
+        3 * (get_fetch_us(context) + self.durations.get_common_us() * (request.received_count + 1))
     }
 
     /// The time that the size of one block adds to `request`. A single peer gets it only once, so that it cannot keep every
@@ -279,7 +306,7 @@ impl Transfers {
     /// The first counts from its start, so that a peer cannot postpone it by sending each block just in time.
     fn get_deadlines_us(&self, request: &Request, context: &Context) -> (u64, u64) {
         let timeouts = context.timeouts;
-        let min_us = 3 * timeouts.pull_us;
+        let min_us = 3 * get_fetch_us(context);
         let max_us = min_us.max(MAX_TIMEOUT_US);
         let expected_us = self.get_expected_us(request, context);
         let (overdue_at_us, timeout_us) = if request.is_acknowledged {
@@ -292,6 +319,8 @@ impl Transfers {
                     0
                 };
             ((request.sent_at_us + expected_us).min(request.progress_at_us + max_us), timeout_us.min(max_us))
+        } else if request.is_refused {
+            (request.sent_at_us, 0)
         } else {
             (request.sent_at_us + expected_us.min(2 * timeouts.connect_us), 4 * timeouts.connect_us)
         };
@@ -306,12 +335,12 @@ impl Transfers {
         timers: &mut Timers,
     ) {
         self.busy_peers.retain(|_, late| {
-            let busy_us = (3 * (context.timeouts.pull_us + late.duration_us)).min(MAX_TIMEOUT_US);
+            let busy_us = (3 * (get_fetch_us(context) + late.duration_us)).min(MAX_TIMEOUT_US);
             !timers.poll(late.arrived_at_us + busy_us)
         });
         let stalled_requests = self.requests.iter().filter(|request| {
             request.awaits_remote_block(context)
-                && request.progress_at_us + 2 * context.timeouts.pull_us <= timers.now.monotonic_us
+                && request.progress_at_us + 2 * get_fetch_us(context) <= timers.now.monotonic_us
         });
         // After as many timeouts, the answers are more likely lost than large.
         self.is_stalled = stalled_requests.count() >= MIN_STALLED_REQUEST_COUNT
@@ -413,7 +442,7 @@ impl Transfers {
             || self.requests.iter().any(|request| {
                 !request.is_overdue
                     && context.config.shares_host(request.peer)
-                    && timers.poll(request.sent_at_us + SLOW_HOST_PULL_COUNT * context.timeouts.pull_us)
+                    && timers.poll(request.sent_at_us + SLOW_HOST_PULL_COUNT * get_fetch_us(context))
             })
     }
 
@@ -445,6 +474,7 @@ impl Transfers {
             sent_at_us: context.now.monotonic_us,
             is_acknowledged: false,
             is_overdue: false,
+            is_refused: false,
             backoff_level: self.backoff_level,
             is_path_unused: !context.config.is_region_member(peer) && self.used_remote_peers.insert(peer),
             progress_at_us: context.now.monotonic_us,
@@ -454,5 +484,29 @@ impl Transfers {
         self.requests.push(request);
         self.responsive_peers.retain(|&other| other != peer);
         Some(last_height)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+
+    /// No time passes, and every peer lacks the height.
+    #[test]
+    fn refusals_end_a_bounded_number_of_requests_before_their_timeout() {
+        let (context, mut transfers) = (Context::new(Config::for_test(100), 0), Transfers::default());
+        let (mut outbox, height) = (Outbox::new(context.config.clone(), context.now), Height(9));
+        for peer in ValidatorIndex::iter_all(MAX_REQUEST_COUNT + 2).skip(1) {
+            assert!(!transfers.is_requested(height), "the request before that to {peer} is still open");
+            let holders = Holders { last_heights: BTreeMap::from([(peer, height)]), is_exclusive: true };
+            transfers.send_request(height..=height, &holders, (None, None), &context, &mut outbox);
+            for (last_height, is_open) in [(height, true), (height - 1, peer.as_usize() > MAX_REQUEST_COUNT)]
+            {
+                transfers.handle_stored_heights(peer, &(Height(1)..=last_height), &context);
+                transfers.close_requests(|_| true, &context, &mut outbox.timers);
+                assert_eq!(transfers.is_requested(height), is_open, "{peer} stores up to {last_height}");
+            }
+        }
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
     routing::ROUTED_MESSAGE_US,
     silence::is_relay_request,
-    sync::serve_blocks,
+    sync::{build_announcement, serve_blocks},
 };
 
 impl Validator {
@@ -128,6 +128,8 @@ impl Validator {
                 if from_height <= chain.get_full_height() && chain.damage.is_readable(from_height) {
                     outbox.send([sender], Message::FinalAcknowledgement { from_height });
                     outbox.send_stored_blocks(sender, from_height, block_count.min(MAX_ANSWER_BLOCKS));
+                } else {
+                    outbox.send([sender], build_announcement(chain, &self.log));
                 }
             }
             Message::FinalAcknowledgement { from_height } => {
@@ -141,7 +143,7 @@ impl Validator {
                 outbox,
             ),
             Message::StoredHeights { first, last } => {
-                self.fetcher.neighbours.handle_announcement(sender, first..=last, context)
+                self.fetcher.handle_stored_heights(sender, first..=last, context)
             }
             Message::StripePause { is_paused: true } => outbox.pause_stripes(sender),
             Message::StripePause { is_paused: false } => outbox.paused_peers.remove(sender),

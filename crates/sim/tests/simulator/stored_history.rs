@@ -1,9 +1,24 @@
 //! What a validator answers to a peer that asks for stored blocks.
 
+use tiercert_protocol::Message;
 use tiercert_sim::{Config, DiskFault, SECOND};
-use tiercert_types::{Level, Parameters};
+use tiercert_types::{Height, Level, Parameters};
 
 use crate::{epochs::wait_for_epoch, support::*};
+
+#[test]
+fn request_for_a_missing_height_is_answered_with_the_stored_heights() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let answers = record_messages(&mut simulation, |sender, message| match message {
+        Message::StoredHeights { first, last } => Some((sender, *first, *last)),
+        _ => None,
+    });
+    let request = Message::FinalRequest { from_height: Height(1000), block_count: 1 };
+    simulation.deliver_message(to_index(1), 0, request);
+    simulation.run_for(0)?;
+    assert_eq!(*answers.borrow(), [(0, Height(1), simulation.get_stored_height(0))]);
+    Ok(())
+}
 
 /// A start empties the cache of the certificates that end each epoch.
 #[test]
