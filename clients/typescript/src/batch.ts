@@ -3,7 +3,8 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { check, computeTransactionId, encodeInteger, normalizeHash } from "./encoding.js";
 import type { Served } from "./endpoints.js";
-import { ApiError, getErrorCode } from "./http.js";
+import { ApiError, type Endpoint, getErrorCode } from "./http.js";
+import { SubmissionPolicy } from "./overload.js";
 import type { Reader } from "./reader.js";
 import { decodePayload } from "./submit.js";
 import type { Transaction } from "./types.js";
@@ -83,7 +84,8 @@ export async function submitBatch(
   const path = `/v1/transactions/batch?chain_id=${normalizeHash("chain_id", reader.genesis.chain_id)}`;
   // The attempts that may have passed a transaction on.
   let attemptCount = 0;
-  const served = await reader.endpoints.requestAny<BatchResult[]>(async (endpoint, signal) => {
+  const { overloads } = reader.endpoints;
+  const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<BatchResult[]> => {
     attemptCount++;
     const options = { body, maxBytes: MAX_BATCH_RESPONSE_BYTES, signal };
     const answers = await endpoint
@@ -93,12 +95,20 @@ export async function submitBatch(
         throw error;
       });
     check(Array.isArray(answers) && answers.length === ids.length, `expected ${ids.length} results`);
-    return ids.map((id, index) => {
+    const results = ids.map((id, index): BatchResult => {
       const answer = answers[index];
       if (answer?.error) return { id, error: endpoint.convertError(answer.error) };
       check(normalizeHash("id", answer?.id as string) === id, `expected id ${id} at index ${index}`);
       return { id };
     });
-  });
+    const pending = transactions.filter(
+      (_, index) => (results[index]?.error?.code ?? "timeout") === "timeout",
+    );
+    if (pending.length > 0 && !signal.aborted)
+      overloads.pinEndpoint(endpoint, Math.max(...pending.map(({ expires_at_ms }) => expires_at_ms)));
+    return results;
+  };
+  const policy = new SubmissionPolicy(overloads, overloads.getPinned());
+  const served = await reader.endpoints.requestAny(submit, { policy });
   return attemptCount > 1 ? { ...served, value: served.value.map(markUnknown) } : served;
 }

@@ -3,10 +3,13 @@
 import { Attempt, rejectOnAbort, sleep, TimeoutError } from "./attempt.js";
 import { ApiError, Endpoint, getErrorCode } from "./http.js";
 import { Liveness } from "./liveness.js";
+import { isTransientRefusal, Overloads, type SubmissionPolicy } from "./overload.js";
 import { RaceSchedule } from "./race.js";
 import type { Timing } from "./timing.js";
 
 export const RETRY_DELAY_MS = 200;
+/** Each refusal of a submission doubles its delay, up to the `Retry-After` of a validator. */
+export const MAX_REFUSAL_DELAY_MS = 1000;
 /** The most endpoint errors that one message lists. */
 const MAX_LISTED_ERRORS = 8;
 /** The greatest tolerated lag of the downloads from one endpoint, in units of `maxDownloadMs`. */
@@ -29,6 +32,8 @@ export interface RequestOptions {
   hedgeMs?: number;
   /** Whether to stop retrying, given each endpoint's latest error. */
   isPermanent?: (errors: unknown[]) => boolean;
+  /** For a submission, the limits on further endpoints. */
+  policy?: SubmissionPolicy;
   signal?: AbortSignal;
 }
 
@@ -79,6 +84,7 @@ type Settled<T> = { endpoint: Endpoint } & ({ value: T } | { error: unknown });
 
 export class Endpoints {
   readonly liveness: Liveness;
+  readonly overloads = new Overloads();
   readonly #list: Endpoint[];
   readonly #timing: Timing;
   readonly #onFailover: FailoverListener | undefined;
@@ -101,9 +107,10 @@ export class Endpoints {
     return this.#list[this.#preferredIndex] as Endpoint;
   }
 
-  /** Returns every endpoint, the preferred one first. */
-  listInOrder(): Endpoint[] {
-    return [...this.#list.slice(this.#preferredIndex), ...this.#list.slice(0, this.#preferredIndex)];
+  /** Returns every endpoint, from `first` on. */
+  listInOrder(first = this.getPreferred()): Endpoint[] {
+    const index = this.#list.indexOf(first);
+    return [...this.#list.slice(index), ...this.#list.slice(0, index)];
   }
 
   /**
@@ -142,9 +149,10 @@ export class Endpoints {
     endpoint: Endpoint,
     candidates: Endpoint[],
     delayMs?: number,
+    policy?: SubmissionPolicy,
   ): Promise<T> {
     const controller = new AbortController();
-    const search = this.liveness.findSubstitute(endpoint, candidates, controller.signal, delayMs);
+    const search = this.liveness.findSubstitute(endpoint, candidates, controller.signal, delayMs, policy);
     try {
       return await Promise.race([
         work,
@@ -161,7 +169,7 @@ export class Endpoints {
    */
   async requestAny<T>(
     request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>,
-    { retryMs, timeoutMs = Infinity, hedgeMs, isPermanent, signal }: RequestOptions = {},
+    { retryMs, timeoutMs = Infinity, hedgeMs, isPermanent, policy, signal }: RequestOptions = {},
   ): Promise<Served<T>> {
     const [operation, errors] = [new Attempt(signal), new Map<Endpoint, unknown>()];
     const deadlineMs = performance.now() + (retryMs ?? Infinity);
@@ -176,7 +184,8 @@ export class Endpoints {
         : remaining.filter((endpoint) => performance.now() < deadlineMs || !retryTimesMs.has(endpoint));
     const getBackoffMs = (endpoint: Endpoint) =>
       Math.max(0, (retryTimesMs.get(endpoint) ?? 0) - performance.now());
-    let [latest, remaining] = [this.getPreferred(), this.listInOrder()];
+    let latest = policy?.pinned ?? this.getPreferred();
+    let [remaining, refusalDelayMs] = [this.listInOrder(latest), RETRY_DELAY_MS];
     const runAttempt = async (endpoint: Endpoint): Promise<Settled<T>> => {
       const backoffMs = getBackoffMs(endpoint);
       // A timeout during the backoff must not replace the endpoint's own error.
@@ -208,14 +217,17 @@ export class Endpoints {
           latest,
           listCandidates(),
           getBackoffMs(latest) + this.#timing.probeDelayMs,
+          policy,
         ).catch((error) => ({ endpoint: latest, error }));
         if (!settled) {
           hedges.pop();
-          const [next] = listCandidates();
-          if (next && running.size === 1) startAttempt(next);
+          const candidates = running.size === 1 ? listCandidates() : [];
+          const next = policy ? policy.selectHedge(candidates) : candidates[0];
+          if (next) startAttempt(next);
           continue;
         }
         if ("value" in settled) {
+          policy?.recordSuccess(settled.endpoint);
           this.#preferredIndex = this.#list.indexOf(settled.endpoint);
           return { value: settled.value, endpoint: settled.endpoint.url };
         }
@@ -225,12 +237,15 @@ export class Endpoints {
         errors.set(endpoint, error);
         this.leaveEndpoint(endpoint, error);
         if (retryMs !== undefined && !running.has(endpoint)) {
-          retryTimesMs.set(endpoint, performance.now() + RETRY_DELAY_MS);
+          const isRefused = policy !== undefined && isTransientRefusal(error);
+          if (isRefused && retryTimesMs.has(endpoint))
+            refusalDelayMs = Math.min(2 * refusalDelayMs, MAX_REFUSAL_DELAY_MS);
+          retryTimesMs.set(endpoint, performance.now() + (isRefused ? refusalDelayMs : RETRY_DELAY_MS));
           remaining.push(endpoint);
         }
-        const next = listCandidates().find(
-          (other) => !(error instanceof FrozenError) || other === error.substitute,
-        );
+        const candidates = listCandidates();
+        let next = candidates.find((other) => !(error instanceof FrozenError) || other === error.substitute);
+        if (policy && !(error instanceof FrozenError)) next = policy.selectNext(endpoint, error, candidates);
         if (next) startAttempt(next);
       }
     } finally {

@@ -5,9 +5,10 @@
 
 import { Attempt, sleep, yieldToEventLoop } from "./attempt.js";
 import { check, computeBlockHash, normalizeHash } from "./encoding.js";
-import { combineErrors, isPruned, RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import { combineErrors, isPruned, MAX_REFUSAL_DELAY_MS, RETRY_DELAY_MS, type Served } from "./endpoints.js";
 import type { Endpoint } from "./http.js";
 import { LagMonitor } from "./lag.js";
+import { isTransientRefusal } from "./overload.js";
 import { keepProvedParts, type Reader } from "./reader.js";
 import type { Finality, Header, Level } from "./types.js";
 
@@ -25,6 +26,19 @@ type Coverage = "each" | "last";
 
 /** A larger batch gains little, and blocks the event loop for longer. */
 const MAX_BATCH_LENGTH = 8;
+
+/** This many refusals in a row cause the usual pause. Each further one doubles it, until all endpoints take the next time. */
+const PROMPT_RECONNECT_COUNT = 3;
+const REFUSAL_CYCLE_MS = 4000;
+/** In a late chain, a stream that has only heartbeats ends after this many timeouts, or with another endpoint's proof. */
+const LATE_TIMEOUT_FACTOR = 8;
+
+/** It has jitter, since all subscribers of a validator lose their streams together. */
+function drawReconnectDelayMs(refusalCount: number, endpointCount: number): number {
+  const maxDelayMs = Math.min(REFUSAL_CYCLE_MS / endpointCount, MAX_REFUSAL_DELAY_MS);
+  const delayMs = Math.min(RETRY_DELAY_MS * 2 ** (refusalCount - PROMPT_RECONNECT_COUNT), maxDelayMs);
+  return Math.max(delayMs, RETRY_DELAY_MS) * (0.5 + Math.random());
+}
 
 function splitIntoBatches(events: Finality[]): Finality[][] {
   return Array.from({ length: Math.ceil(events.length / MAX_BATCH_LENGTH) }, (_, index) =>
@@ -71,7 +85,14 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
   const visited = new Set<Endpoint>();
   const prunedErrors = new Map<Endpoint, unknown>();
   let nextHeight = options.fromHeight;
-  for (let endpoint = endpoints.getPreferred(); !signal?.aborted; await sleep(RETRY_DELAY_MS)) {
+  const endpointCount = endpoints.listInOrder().length;
+  // The refusals since the last delivery.
+  let refusalCount = 0;
+  for (
+    let endpoint = endpoints.getPreferred();
+    !signal?.aborted;
+    await sleep(drawReconnectDelayMs(refusalCount, endpointCount))
+  ) {
     const attempt = new Attempt(signal);
     const start = nextHeight === undefined ? "" : `&from_height=${nextHeight}`;
     const stream = endpoint.readEvents<Finality>(
@@ -90,10 +111,14 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
       await endpoints.rejectIfFrozen(stream.next(), endpoint, others);
       for (;;) {
         const startMs = performance.now();
-        attempt.startTimeout(genesis.block_interval_ms + timing.maxStreamLagMs - lagMs, "no block");
+        const [timeoutMs, { isChainLate }] = [genesis.block_interval_ms + timing.maxStreamLagMs, lagMonitor];
+        attempt.startTimeout(isChainLate ? LATE_TIMEOUT_FACTOR * timeoutMs : timeoutMs - lagMs, "no block");
         const delayMs =
           slotTimeMs === undefined ? undefined : genesis.block_interval_ms + endpoints.liveness.periodMs;
-        const events = (await endpoints.rejectIfFrozen(stream.next(), endpoint, others, delayMs)).value;
+        const read = isChainLate
+          ? lagMonitor.rejectIfBehind(stream.next(), nextHeight ?? 1, others, timeoutMs)
+          : stream.next();
+        const events = (await endpoints.rejectIfFrozen(read, endpoint, others, delayMs)).value;
         attempt.stopTimeout();
         const waitMs = performance.now() - startMs;
         lagMs += waitMs;
@@ -115,6 +140,7 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             lagMs = Math.max(0, lagMs - (slotTimeMs - previousMs));
             nextHeight = finality.header.height + 1;
             prunedErrors.clear();
+            refusalCount = 0;
             yield {
               value: finality,
               endpoint: endpoint.url,
@@ -128,6 +154,9 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         lagMonitor.checkDelivery((events.at(-1) as Finality).header, waitMs, others, attempt.signal);
       }
     } catch (error) {
+      if (isTransientRefusal(error)) refusalCount++;
+      // The attempt has one timeout, which is that of a block.
+      if (attempt.signal.aborted) lagMonitor.isChainLate = true;
       if (isPruned(error)) prunedErrors.set(endpoint, error);
       if (!signal?.aborted) endpoint = endpoints.leaveEndpoint(endpoint, error, visited);
       if (prunedErrors.size > others.length) throw combineErrors(prunedErrors);

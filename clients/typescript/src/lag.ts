@@ -4,6 +4,7 @@
 // chain's rate. Otherwise other endpoints are asked for their latest height. Only their certificate ends the stream,
 // so a slow chain or a wrong clock ends none.
 
+import { sleep } from "./attempt.js";
 import { FrozenError } from "./endpoints.js";
 import type { Endpoint } from "./http.js";
 import type { Reader } from "./reader.js";
@@ -13,8 +14,12 @@ import type { Finality, Header, Level } from "./types.js";
 const ENDPOINTS_PER_CHECK = 3;
 /** Where the client's own link is the limit, every endpoint is slow, and each failover costs a connection. */
 const MAX_BACKOFF_FACTOR = 16;
+/** While a block is overdue, one endpoint is asked in this time. The stream gets as long to follow it. */
+const POLL_INTERVAL_MS = 1000;
 
 export class LagMonitor {
+  /** Set from a stream's timeout until a block is in time. The next streams would probably be as late. */
+  isChainLate = false;
   /** The time spent waiting, less the time gained on the schedule. */
   #deficitMs = 0;
   #backoffFactor = 1;
@@ -43,6 +48,7 @@ export class LagMonitor {
     this.#deficitMs = Math.max(0, this.#deficitMs + waitMs - gainMs);
     if (Date.now() <= slotTimeMs + genesis.block_interval_ms + timing.maxStreamLagMs) {
       [this.#deficitMs, this.#backoffFactor] = [0, 1];
+      this.isChainLate = false;
     }
     const minHeight = header.height + 2 + Math.floor(timing.maxStreamLagMs / genesis.block_interval_ms);
     if (this.#highest && this.#highest.height >= minHeight) {
@@ -60,6 +66,24 @@ export class LagMonitor {
       // An endpoint that fails is not ahead.
       this.#fetchHeight(endpoint, minHeight, signal).catch(() => {});
     }
+  }
+
+  /** Returns the result of `work`, unless that takes over `delayMs` and one of `others` proves `height` well before it. */
+  async rejectIfBehind<T>(work: Promise<T>, height: number, others: Endpoint[], delayMs: number): Promise<T> {
+    const controller = new AbortController();
+    const { signal } = controller;
+    const poll = async (): Promise<never> => {
+      for (await sleep(others.length > 0 ? delayMs : Infinity, signal); ;) {
+        const highest = this.#highest;
+        const endpoint = others[this.#checkCount++ % others.length] as Endpoint;
+        const isBehind = highest !== undefined && highest.height >= height;
+        if (!isBehind) this.#fetchHeight(endpoint, height, signal).catch(() => {});
+        await sleep(POLL_INTERVAL_MS, signal);
+        if (isBehind)
+          throw new FrozenError(highest.endpoint, `no block, while ${highest.endpoint.url} has one`);
+      }
+    };
+    return Promise.race([work, poll()]).finally(() => controller.abort());
   }
 
   async #fetchHeight(endpoint: Endpoint, minHeight: number, signal: AbortSignal): Promise<void> {

@@ -5,10 +5,13 @@
 
 import { sleep } from "./attempt.js";
 import { ApiError, type Endpoint } from "./http.js";
+import type { SubmissionPolicy } from "./overload.js";
 
 /** The endpoints that are probed in the first round. Each further round triples their total. */
 const FIRST_CANDIDATE_COUNT = 4;
 const MAX_CANDIDATE_COUNT = 36;
+/** An endpoint that is silent for this many probe delays is left without a token. A busy one answers sooner. */
+const FROZEN_DELAY_COUNT = 3;
 
 /** Orders by index: the first few, then the powers of two, because neighbours in a list tend to fail together. */
 export function orderCandidates(endpoints: Endpoint[]): Endpoint[] {
@@ -75,12 +78,14 @@ export class Liveness {
   /**
    * Resolves once `endpoint` is silent and one of `candidates` answers, with that one. The first probe starts after
    * `delayMs`, and the time until each further one doubles. The caller must abort `signal`, which ends the probes.
+   * With `policy` it also needs a token, or a longer silence.
    */
   async findSubstitute(
     endpoint: Endpoint,
     candidates: Endpoint[],
     signal: AbortSignal,
     delayMs = this.probeDelayMs,
+    policy?: SubmissionPolicy,
   ): Promise<Endpoint> {
     const prober = this.#getProber(endpoint);
     await sleep(candidates.length > 0 ? delayMs : Infinity, signal);
@@ -94,12 +99,20 @@ export class Liveness {
       };
       signal.addEventListener("abort", abortRounds);
       try {
-        const substitute = await Promise.race([
-          prober.waitForAnswer(signal).then(() => undefined),
+        const answer = prober.waitForAnswer(signal).then(() => undefined);
+        let substitute = await Promise.race([
+          answer,
           ...rounds.map(([candidate, { signal }], index) =>
             this.#probeCandidate(prober, candidate, index, signal),
           ),
         ]);
+        if (substitute && policy && !policy.chargeAttempt(substitute)) {
+          const silence = sleep(
+            prober.startMs + FROZEN_DELAY_COUNT * this.probeDelayMs - performance.now(),
+            signal,
+          );
+          substitute = await Promise.race([answer, silence.then(() => substitute)]);
+        }
         if (substitute) return substitute;
       } finally {
         signal.removeEventListener("abort", abortRounds);

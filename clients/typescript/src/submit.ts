@@ -4,6 +4,7 @@ import { computeTransactionId, decodeHex, normalizeHash } from "./encoding.js";
 import { PrunedError, type Served } from "./endpoints.js";
 import { type Endpoint, getErrorCode } from "./http.js";
 import { OutcomeSearch } from "./outcome.js";
+import { SubmissionPolicy } from "./overload.js";
 import type { Reader } from "./reader.js";
 import type { Finality, Level, Outcome, Transaction, TransactionProof } from "./types.js";
 
@@ -107,7 +108,8 @@ export async function submitTransaction(
   };
   const { endpoints, timing } = reader;
   // A correct endpoint answers within `waitTimeoutMs`, but a faulty one can chain further requests to its answer.
-  const options = { ...endpoints.buildRetryOptions(timeoutMs), isPermanent, hedgeMs: timing.waitTimeoutMs };
+  const [hedgeMs, policy] = [timing.waitTimeoutMs, new SubmissionPolicy(endpoints.overloads)];
+  const options = { ...endpoints.buildRetryOptions(timeoutMs), isPermanent, hedgeMs, policy };
   const result = (await endpoints.requestAny(submit, options)).value;
   if (result instanceof Error) throw result;
   const { value, endpoint } = result;

@@ -58,6 +58,8 @@ pub enum Behavior {
     IgnoringChainId,
     /// Answers 429 to the first request for each block.
     Overloaded,
+    /// Answers 429 to each request after this delay.
+    RefusingAfter(Duration),
     /// Answers each request after this delay.
     Delayed(Duration),
     /// Likewise, but only requests for a block.
@@ -155,7 +157,7 @@ async fn handle_request(
         let block = &chain.blocks[height as usize - 1].0.block;
         json!({ "header": block.header, "block_hash": block.hash, "transactions": block.get_transactions() })
     };
-    if let Behavior::Delayed(delay) = behavior {
+    if let Behavior::Delayed(delay) | Behavior::RefusingAfter(delay) = behavior {
         sleep(delay).await;
     }
     if let Behavior::DelayingBlocks(delay) = behavior
@@ -183,6 +185,7 @@ async fn handle_request(
     let value = match (&behavior, &segments[..]) {
         (Behavior::Silent, _) => future::pending().await,
         (Behavior::Refusing(status, code), _) => return refuse_request(*status, code),
+        (Behavior::RefusingAfter(_), _) => return refuse_request(429, "overloaded"),
         (Behavior::NoQuorum, ["transactions"] | ["finality", "latest" | "stream"]) => {
             return refuse_request(503, "no_quorum");
         }

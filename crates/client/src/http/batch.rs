@@ -122,6 +122,9 @@ impl Client {
     /// From an `overloaded`, `syncing` or `no_quorum` result on, this call has passed on no transaction, so resending
     /// from there keeps the order. With `timeout` the outcome is unknown, as for each one that the serving endpoint
     /// refuses after another may have received the batch.
+    ///
+    /// The order holds at one endpoint. So until its accepted transactions have expired, the client leaves that only if
+    /// it fails, and neither after a 429 nor with a hedge. After a change of `endpoint_index`, resend what is not final.
     pub async fn submit_batch(&self, transactions: &[Transaction]) -> Result<Served<BatchResults>, Error> {
         let mut sizes = transactions.iter().map(|transaction| transaction.payload.len());
         if let Some(byte_count) = sizes.find(|&byte_count| byte_count > MAX_PAYLOAD_BYTES) {
@@ -152,8 +155,17 @@ impl Client {
             });
             checked.collect::<Result<BatchResults, _>>()
         };
-        let mut served =
-            self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, submit).await?;
+        let (hedge_delay, overloads) = (self.get_options().hedge_delay, &self.endpoints.overloads);
+        let mut served = self
+            .endpoints
+            .submit_with_hedging(hedge_delay, None, overloads.get_pinned_index(), submit)
+            .await?;
+        let pending = served.value.iter().zip(transactions).filter(|(result, _)| {
+            result.as_ref().err().is_none_or(|failure| failure.get_code() == Some("timeout"))
+        });
+        if let Some(expires_at_ms) = pending.map(|(_, transaction)| transaction.expires_at_ms).max() {
+            overloads.pin_endpoint(served.endpoint_index, expires_at_ms);
+        }
         if attempt_count.load(Relaxed) > 1 {
             let failures = served.value.iter_mut().filter_map(|result| result.as_mut().err());
             for failure in

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     EndpointError, Error, Failure, Options,
-    overload::Overloads,
+    overload::{Overloads, RefusalKind, SubmissionPolicy},
     race::RaceSchedule,
     timing::Timing,
     transport::{Endpoint, Pools, fetch_json, fetch_large_json},
@@ -32,6 +32,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
 /// The hedge that is due for this time starts despite progress.
 const FORCED_HEDGE_COUNT: usize = 5;
+/// A submission goes to a second endpoint only after a 429 within this time. So a refusal takes at most 2.5 s.
+const MAX_FAILOVER_DELAY: Duration = Duration::from_millis(400);
 /// The greatest tolerated lag of the downloads from one endpoint, in block intervals.
 const MAX_TOLERATED_INTERVALS: u32 = 8;
 
@@ -83,7 +85,7 @@ pub struct Endpoints {
     pub(super) preferred_index: Arc<AtomicUsize>,
     /// The time that the latest submission waited at the endpoint that proved it.
     pub(super) proof_latency: Arc<Mutex<Duration>>,
-    overloads: Arc<Overloads>,
+    pub(super) overloads: Arc<Overloads>,
     pub(super) pools: Arc<Pools>,
     download_lag: Arc<Mutex<DownloadLag>>,
     pub(super) chain_id: Option<Hash>,
@@ -223,21 +225,20 @@ impl Endpoints {
         self.run_attempts(first_hedge_delay, total_bytes, retry_policy, None, request).await
     }
 
-    /// Likewise for a submission. [`Overloads`] limits the endpoints that it gets after a 429 or a hedge delay.
+    /// Likewise for a submission, whose further endpoints a [`SubmissionPolicy`] limits.
     pub(super) async fn submit_with_hedging<T, F: Future<Output = Result<T, Failure>>>(
         &self,
-        first_hedge_delay: Duration,
+        hedge_delay: Duration,
         retry_policy: Option<RetryPolicy<'_>>,
+        pinned_index: Option<usize>,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
-        self.run_attempts(
-            first_hedge_delay,
-            &AtomicUsize::new(0),
-            retry_policy,
-            Some(&self.overloads),
-            request,
-        )
-        .await
+        let failover_deadline = Instant::now() + MAX_FAILOVER_DELAY + self.timing.extra_connect;
+        let policy = SubmissionPolicy { overloads: &self.overloads, pinned_index, failover_deadline };
+        self.overloads.record_submission();
+        // The default equals the longest wait for admission, whose refusal must arrive before a hedge starts.
+        let hedge_delay = hedge_delay.saturating_add(self.options.hedge_delay / 8);
+        self.run_attempts(hedge_delay, &AtomicUsize::new(0), retry_policy, Some(policy), request).await
     }
 
     async fn run_attempts<T, F: Future<Output = Result<T, Failure>>>(
@@ -245,17 +246,15 @@ impl Endpoints {
         first_hedge_delay: Duration,
         total_bytes: &AtomicUsize,
         retry_policy: Option<RetryPolicy<'_>>,
-        overloads: Option<&Overloads>,
+        submission: Option<SubmissionPolicy<'_>>,
         request: impl Fn(usize) -> F,
     ) -> Result<Served<T>, Error> {
-        // The next endpoint after a 429 or a hedge delay.
-        let select_next = |remaining: &VecDeque<usize>, errors: &[EndpointError]| match overloads {
-            Some(overloads) => {
-                overloads.select_endpoint(remaining.iter().copied(), retry_policy.map_or(errors, |_| &[]))
-            }
-            None => remaining.front().copied(),
-        };
-        let mut remaining: VecDeque<_> = self.iter_indices().collect();
+        let (mut remaining, submission) = (VecDeque::from_iter(self.iter_indices()), submission.as_ref());
+        let (budget, pinned_index) =
+            (submission.map(|policy| policy.overloads), submission.and_then(|policy| policy.pinned_index));
+        remaining.rotate_left(remaining.iter().position(|&index| Some(index) == pinned_index).unwrap_or(0));
+        // The endpoints whose attempt has taken a token.
+        let mut charged_indices = Vec::new();
         let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::<EndpointError>::new());
         let mut backoffs = HashMap::<usize, Backoff>::new();
         let (mut next_index, mut latest_index) = (Some(remaining[0]), remaining[0]);
@@ -282,16 +281,25 @@ impl Endpoints {
             let add_backoff = |delay: Duration| delay.saturating_add(start - Instant::now());
             let substitute_delay = add_backoff(probe_delay);
             let start_bytes = total_bytes.load(Ordering::Relaxed);
+            let wait_for_hedge = async {
+                sleep(add_backoff(hedge_delay)).await;
+                let Some(policy) = submission else { return remaining.front().copied() };
+                policy.select_hedge(latest_index, remaining.iter().copied())?;
+                policy.overloads.take_token().await;
+                policy.select_hedge(latest_index, remaining.iter().copied())
+            };
             next_index = tokio::select! {
                 biased;
                 Some((endpoint_index, result)) = attempts.next() => match result {
                     Ok(value) => {
+                        if let Some(budget) = budget.filter(|_| charged_indices.contains(&endpoint_index)) {
+                            budget.refund_token();
+                        }
                         self.preferred_index.store(endpoint_index, Ordering::Relaxed);
                         return Ok(Served { value, endpoint_index });
                     }
                     Err(failure) => {
-                        let is_overload =
-                            overloads.is_some_and(|overloads| overloads.record_failure(endpoint_index, &failure));
+                        let refusal = submission.zip(RefusalKind::from_failure(&failure));
                         errors.retain(|error| error.endpoint_index != endpoint_index);
                         errors.push(self.create_error(endpoint_index, failure));
                         if let Some(should_retry) = retry_policy {
@@ -299,14 +307,20 @@ impl Endpoints {
                             backoffs.insert(endpoint_index, Backoff::new(backoffs.get(&endpoint_index)));
                             remaining.push_back(endpoint_index);
                         }
-                        match is_overload {
-                            true => select_next(&remaining, &errors).or(retry_policy.map(|_| endpoint_index)),
-                            false => remaining.front().copied(),
+                        match refusal {
+                            Some((policy, kind)) => {
+                                let errors = retry_policy.is_none().then_some(&errors[..]);
+                                self.follow_refusal(policy, (endpoint_index, kind), &remaining, errors)
+                            }
+                            None => remaining.front().copied(),
                         }
                     }
                 },
-                index = self.find_substitute(latest_index, remaining.iter().copied(), substitute_delay), if can_start => Some(index),
-                () = sleep(add_backoff(hedge_delay)), if can_start => {
+                (index, is_charged) = self.confirm_substitute(latest_index, remaining.iter().copied(), substitute_delay, budget), if can_start => {
+                    charged_indices.extend(is_charged.then_some(index));
+                    Some(index)
+                }
+                index = wait_for_hedge, if can_start => {
                     if total_bytes.load(Ordering::Relaxed) - start_bytes >= MIN_PROGRESS_BYTES {
                         postponement_count += 1;
                         if postponement_count != FORCED_HEDGE_COUNT {
@@ -314,10 +328,33 @@ impl Endpoints {
                         }
                     }
                     hedge_delay = hedge_delay.saturating_mul(2);
-                    select_next(&remaining, &errors)
+                    charged_indices.extend(index);
+                    index
                 }
             };
         }
+    }
+
+    /// Returns the next endpoint of a submission after `refusal`. `errors` is `None` if the submission is retried.
+    fn follow_refusal(
+        &self,
+        policy: &SubmissionPolicy,
+        refusal @ (index, kind): (usize, RefusalKind),
+        remaining: &VecDeque<usize>,
+        errors: Option<&[EndpointError]>,
+    ) -> Option<usize> {
+        self.overloads.record_refusal(index, kind);
+        let selected = self.overloads.select_endpoint(remaining.iter().copied(), kind);
+        let Some(errors) = errors else { return selected.or(Some(index)) };
+        let kinds = errors.iter().filter_map(|error| RefusalKind::from_failure(&error.failure));
+        let overload_count = kinds.filter(|&kind| kind == RefusalKind::Overloaded).count();
+        let next_index = policy.select_failover(refusal, overload_count, remaining.iter().copied());
+        // An endpoint that refuses slowly must not keep the later submissions from the others.
+        if let Some(selected) = selected.filter(|_| next_index.is_none() && policy.pinned_index.is_none()) {
+            let _ =
+                self.preferred_index.compare_exchange(index, selected, Ordering::Relaxed, Ordering::Relaxed);
+        }
+        next_index
     }
 
     /// Returns every index, the preferred one first.

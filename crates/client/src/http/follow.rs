@@ -6,6 +6,7 @@
 use std::{
     collections::{HashMap, HashSet},
     future,
+    hash::{BuildHasher, RandomState},
     pin::pin,
     sync::atomic::Ordering,
     time::{Duration, SystemTime},
@@ -18,20 +19,49 @@ use futures::{
 use tiercert_types::{Finality, Hash, Level, Slot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Client, EndpointError, Error, Failure, Served, event_stream::EventStream, lag::LagMonitor};
+use super::{
+    Client, EndpointError, Error, Failure, Served, event_stream::EventStream, lag::LagMonitor,
+    overload::RefusalKind,
+};
 use crate::Height;
 
 /// The pause after every endpoint has failed in turn.
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
-/// A stream that replays old heights without a pause of this length is never probed.
+/// This many refusals in a row cause no pause. Each further one doubles it, up to an equal part of the next duration for each
+/// endpoint, within [`RECONNECT_DELAY`] and the `Retry-After` of a refusal.
+const IMMEDIATE_RECONNECT_COUNT: u32 = 3;
+const FIRST_REFUSAL_DELAY: Duration = Duration::from_millis(50);
+const REFUSAL_CYCLE_DURATION: Duration = Duration::from_secs(4);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// A stream that replays old heights without a pause of this length is never probed. In a late chain it doubles with each
+/// block that no probe found first, up to the next length.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(100);
-/// The interval between requests for a height that the stream has not delivered.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(1600);
+/// The interval between requests for a height that the stream has not delivered, and that once each endpoint has had one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const REPEATED_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The probes that start at once, and the most that are outstanding.
 const IMMEDIATE_PROBE_COUNT: u64 = 3;
 const MAX_PROBE_COUNT: usize = 8;
 /// How long a stream may trail another endpoint. Regions learn of one block at different times.
 const STALL_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// In a late chain the endpoints differ by more, so each failover for a stall doubles that period, up to this factor.
+const MAX_GRACE_FACTOR: u32 = 8;
+
+/// The mean pause after `refusal_count` refusals without a delivery.
+fn compute_refusal_delay(refusal_count: u32, endpoint_count: usize) -> Duration {
+    let Some(exponent) = refusal_count.checked_sub(IMMEDIATE_RECONNECT_COUNT + 1) else {
+        return Duration::ZERO;
+    };
+    let max_delay =
+        (REFUSAL_CYCLE_DURATION / endpoint_count as u32).clamp(RECONNECT_DELAY, MAX_REFUSAL_DELAY);
+    FIRST_REFUSAL_DELAY.saturating_mul(2u32.saturating_pow(exponent)).min(max_delay)
+}
+
+/// Returns half to one and a half times `delay`, since all subscribers of a validator lose their streams together.
+fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(0.5 + RandomState::new().hash_one(()) as f64 / u64::MAX as f64)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
@@ -89,6 +119,10 @@ impl Client {
             stream: None,
             endpoint_ahead: None,
             failure_count: 0,
+            refusal_count: 0,
+            reconnect_delay: Duration::ZERO,
+            min_probe_delay: MIN_PROBE_DELAY,
+            grace_factor: 1,
             earliest_heights: HashMap::new(),
             visited_indices: HashSet::new(),
             lag_monitor: LagMonitor::new(self.clone(), level),
@@ -115,6 +149,12 @@ struct Cursor {
     endpoint_ahead: Option<(usize, Instant)>,
     /// Failures since the last delivered object.
     failure_count: usize,
+    /// Those of them with 429 or 503.
+    refusal_count: u32,
+    reconnect_delay: Duration,
+    /// Both grow only while the blocks are late.
+    min_probe_delay: Duration,
+    grace_factor: u32,
     /// By index, the earliest height of each endpoint that has pruned `next_height`.
     earliest_heights: HashMap<usize, Height>,
     /// Every endpoint gets a turn before any gets a second one. Otherwise two faulty ones could alternate for good.
@@ -130,13 +170,14 @@ impl Cursor {
         {
             return Err(Error::Pruned { earliest_height });
         }
-        if self.failure_count > 0 && self.failure_count.is_multiple_of(endpoint_count) {
-            sleep(RECONNECT_DELAY).await;
+        if !self.reconnect_delay.is_zero() {
+            sleep(add_jitter(std::mem::take(&mut self.reconnect_delay))).await;
         }
         let (mut stream, start) = (self.stream.take(), Instant::now());
         if let Some((index, deadline)) = self.endpoint_ahead.take() {
             let height = self.next_height.map(|height| height - 1);
             if !matches!(timeout_at(deadline, self.read_finality(&mut stream, height)).await, Ok(Ok(_))) {
+                self.grace_factor = MAX_GRACE_FACTOR.min(2 * self.grace_factor);
                 return Ok(self.fail_over(Failure::Stalled, index));
             }
         }
@@ -152,11 +193,16 @@ impl Cursor {
             Err(failure) => return Ok(self.fail_over(failure, (self.endpoint_index + 1) % endpoint_count)),
         };
         self.accept_finality(&finality)?;
-        self.lag_monitor.record_delivery(&finality.header, arrival_time - start, self.iter_other_indices());
+        let wait_time = arrival_time - start;
+        if self.lag_monitor.record_delivery(&finality.header, wait_time, self.iter_other_indices()) {
+            (self.min_probe_delay, self.grace_factor) = (MIN_PROBE_DELAY, 1);
+        }
         self.stream = stream;
         if endpoint_index != self.endpoint_index {
-            self.endpoint_ahead =
-                Some((endpoint_index, Instant::now() + self.client.get_stall_grace_period()));
+            let grace_period = self.client.get_stall_grace_period() * self.grace_factor;
+            self.endpoint_ahead = Some((endpoint_index, Instant::now() + grace_period));
+        } else if wait_time > self.min_probe_delay {
+            self.min_probe_delay = MAX_PROBE_DELAY.min(2 * self.min_probe_delay);
         }
         Ok(FollowEvent::Finality(Box::new(Served { value: finality, endpoint_index })))
     }
@@ -165,8 +211,12 @@ impl Cursor {
         if let Failure::Pruned { earliest_height } = failure {
             self.earliest_heights.insert(self.endpoint_index, earliest_height);
         }
-        let error = self.client.endpoints.create_error(self.endpoint_index, failure);
         let endpoint_count = self.client.endpoints.get_count();
+        if RefusalKind::from_failure(&failure).is_some() {
+            self.refusal_count = self.refusal_count.saturating_add(1);
+            self.reconnect_delay = compute_refusal_delay(self.refusal_count, endpoint_count);
+        }
+        let error = self.client.endpoints.create_error(self.endpoint_index, failure);
         self.visited_indices.insert(self.endpoint_index);
         if self.visited_indices.len() == endpoint_count {
             self.visited_indices = HashSet::from([self.endpoint_index]);
@@ -176,6 +226,9 @@ impl Cursor {
         self.endpoint_index = next_index;
         self.client.endpoints.preferred_index.store(next_index, Ordering::Relaxed);
         self.failure_count += 1;
+        if self.failure_count.is_multiple_of(endpoint_count) {
+            self.reconnect_delay = self.reconnect_delay.max(RECONNECT_DELAY);
+        }
         self.lag_monitor.reset();
         FollowEvent::Failover(error)
     }
@@ -237,17 +290,22 @@ impl Cursor {
             self.parent_slot.map_or(u64::MAX, |slot| genesis.get_slot_time_ms(slot.saturating_add(1)));
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let due = Duration::from_millis(due_ms).min(now + Duration::from_millis(genesis.block_interval_ms));
-        due.saturating_add(self.client.get_options().max_stream_lag).saturating_sub(now).max(MIN_PROBE_DELAY)
+        due.saturating_add(self.client.get_options().max_stream_lag)
+            .saturating_sub(now)
+            .max(self.min_probe_delay)
     }
 
     /// Completes once the stream lags and another endpoint proves the next height. A halted chain or a
     /// future height therefore causes no failover.
     async fn probe_endpoints(&self) -> (Finality, usize) {
         sleep(self.compute_probe_delay()).await;
-        let indices = self.iter_other_indices().cycle();
+        let (indices, endpoint_count) =
+            (self.iter_other_indices().cycle(), self.client.endpoints.get_count());
         // Probes overlap, because the other endpoints may have fallen silent together with this one.
         let probes = stream::iter(indices.zip(0..)).then(|(index, count)| async move {
-            sleep(if count < IMMEDIATE_PROBE_COUNT { Duration::ZERO } else { PROBE_INTERVAL }).await;
+            let is_repeated = count >= IMMEDIATE_PROBE_COUNT + endpoint_count as u64;
+            let interval = if is_repeated { REPEATED_PROBE_INTERVAL } else { PROBE_INTERVAL };
+            sleep(if count < IMMEDIATE_PROBE_COUNT { Duration::ZERO } else { interval }).await;
             index
         });
         let probes = probes.map(|index| async move {
@@ -270,7 +328,7 @@ impl Cursor {
         }
         self.next_height = Some(header.height + 1);
         (self.parent_hash, self.parent_slot) = (Some(finality.block_hash), Some(header.slot));
-        self.failure_count = 0;
+        (self.failure_count, self.refusal_count) = (0, 0);
         self.earliest_heights.clear();
         Ok(())
     }

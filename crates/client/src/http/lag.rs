@@ -65,13 +65,14 @@ impl LagMonitor {
         }
     }
 
-    /// Accounts for a wait that ended with `header`, and starts a check of `other_indices` if one is due.
+    /// Accounts for a wait that ended with `header`, and starts a check of `other_indices` if one is due. Returns whether
+    /// the block was in time.
     pub(super) fn record_delivery(
         &mut self,
         header: &Header,
         wait_time: Duration,
         other_indices: impl Iterator<Item = usize> + Clone,
-    ) {
+    ) -> bool {
         let (genesis, max_lag) = (self.client.get_genesis(), self.client.get_options().max_stream_lag);
         let slot_time = Duration::from_millis(genesis.get_slot_time_ms(header.slot));
         let delivered_time = slot_time.saturating_sub(mem::replace(&mut self.slot_time, slot_time));
@@ -81,11 +82,12 @@ impl LagMonitor {
         let due = (slot_time + Duration::from_millis(genesis.block_interval_ms)).saturating_add(max_lag);
         if SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() <= due {
             (self.deficit, self.backoff_factor) = (Duration::ZERO, 1);
+            return true;
         }
         // The next check cancels this one, so it must leave time for an answer.
         let max_deficit = max_lag.max(2 * self.client.get_stall_grace_period());
         if self.deficit <= max_deficit.saturating_mul(self.backoff_factor) {
-            return;
+            return false;
         }
         let other_count = self.client.endpoints.get_count() - 1;
         let indices = other_indices.cycle().skip(self.request_count.checked_rem(other_count).unwrap_or(0));
@@ -99,6 +101,7 @@ impl LagMonitor {
         });
         self.check.get_mut().requests = requests.collect();
         (self.deficit, self.request_count) = (Duration::ZERO, self.request_count + ENDPOINTS_PER_CHECK);
+        false
     }
 
     /// Completes once another endpoint has proved a height that is over the grace period after `next_height`. Cancel-safe.

@@ -14,12 +14,15 @@ use tokio::{
 
 use super::{
     Endpoints, Failure,
+    overload::Overloads,
     transport::{Liveness, fetch_json},
 };
 
 /// The endpoints that are probed in the first round. Each further round triples their total.
 const FIRST_CANDIDATE_COUNT: usize = 4;
 const MAX_CANDIDATE_COUNT: usize = 36;
+/// An endpoint that is silent for this many probe delays is left without a token. A busy one answers sooner.
+const FROZEN_DELAY_COUNT: u32 = 3;
 
 /// Orders by index: the first few, then the powers of two, because neighbours in a list tend to fail together.
 pub(super) fn order_candidates(indices: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
@@ -66,6 +69,28 @@ impl Endpoints {
             }
             sleep(interval).await;
             interval = interval.saturating_mul(2);
+        }
+    }
+
+    /// Like [`Self::find_substitute`], but with `budget` it also needs a token or a longer silence. Returns whether it took one.
+    pub(super) async fn confirm_substitute(
+        &self,
+        index: usize,
+        candidates: impl Iterator<Item = usize> + Clone,
+        delay: Duration,
+        budget: Option<&Overloads>,
+    ) -> (usize, bool) {
+        loop {
+            let substitute = self.find_substitute(index, candidates.clone(), delay).await;
+            let Some(budget) = budget else { return (substitute, false) };
+            let silence = self.list[index].liveness.borrow().silent_since.map(|start| start.elapsed());
+            let frozen_delay = self.get_probe_delay().saturating_mul(FROZEN_DELAY_COUNT);
+            tokio::select! {
+                biased;
+                () = sleep(frozen_delay.saturating_sub(silence.unwrap_or_default())) => return (substitute, false),
+                () = budget.take_token() => return (substitute, true),
+                _ = self.wait_for_answer(index) => {}
+            }
         }
     }
 

@@ -8,7 +8,7 @@ pub struct Options {
     /// The time for one endpoint to answer, including a wait for finality, and to send each further MiB.
     pub request_timeout: Duration,
     /// How long a request may be unanswered before it is also sent to the next endpoint. It doubles each time.
-    /// A submission waits twice as long as the latest proof took, within one and two times this delay.
+    /// A submission waits twice as long as the latest proof took, within one and two times this delay, and an eighth of it more.
     pub hedge_delay: Duration,
     /// How long a request may be unanswered before its endpoint is probed. If that stays silent for a third of this
     /// time while another one answers, the request is sent there too. Streams are probed when a block is late.

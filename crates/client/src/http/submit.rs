@@ -61,21 +61,27 @@ struct Submission<'a> {
 
 impl Client {
     /// Returns the transaction's id once an endpoint has accepted it, which promises nothing durable, or if it is
-    /// final already.
+    /// final already. It keeps to one endpoint as [`Self::submit_batch`] does.
     pub async fn submit(&self, transaction: &Transaction) -> Result<Served<Hash>, Error> {
         #[derive(Deserialize)]
         struct Accepted {
             id: Hash,
         }
         let expected = compute_checked_id(transaction)?;
-        let submission =
-            self.endpoints.submit_with_hedging(self.get_options().hedge_delay, None, |index| async move {
+        let (hedge_delay, overloads) = (self.get_options().hedge_delay, &self.endpoints.overloads);
+        let submission = self.endpoints.submit_with_hedging(
+            hedge_delay,
+            None,
+            overloads.get_pinned_index(),
+            |index| async move {
                 let Accepted { id } = self.post_transaction(index, transaction, None).await?;
                 if id != expected {
                     return Err(Failure::Invalid(format!("expected id {expected}, received {id}")));
                 }
+                overloads.pin_endpoint(index, transaction.expires_at_ms);
                 Ok(id)
-            });
+            },
+        );
         match submission.await {
             Err(Error::Endpoints(errors))
                 if errors.iter().any(|error| is_possibly_expired(transaction, &error.failure)) =>
@@ -175,7 +181,7 @@ impl Client {
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
-            .submit_with_hedging(hedge_delay, retry_policy, |index| async move {
+            .submit_with_hedging(hedge_delay, retry_policy, None, |index| async move {
                 let start = Instant::now();
                 let proof = self
                     .post_transaction(index, transaction, Some(level))

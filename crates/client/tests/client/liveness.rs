@@ -15,7 +15,7 @@ fn get_probing_options() -> Options {
     Options { probe_delay: Options::default().probe_delay, ..get_options() }
 }
 
-fn count_requests(endpoints: &[MockEndpoint], expected_path: &str) -> usize {
+pub fn count_requests(endpoints: &[MockEndpoint], expected_path: &str) -> usize {
     let requests = endpoints.iter().flat_map(|endpoint| endpoint.state.requests.lock().clone());
     requests.filter(|(_, path, _)| path == expected_path).count()
 }

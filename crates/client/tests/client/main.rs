@@ -13,6 +13,7 @@ mod identity;
 mod liveness;
 mod lookups;
 mod outcome;
+mod overload;
 mod proof_vectors;
 mod pruning;
 mod requests;
