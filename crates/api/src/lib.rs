@@ -28,6 +28,7 @@ mod ledger;
 mod memory;
 mod metrics;
 mod nonces;
+mod open_submissions;
 mod progress;
 mod replay;
 mod replication;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::Either;
 use serde::Deserialize;
 use tiercert_application::Origin;
 use tiercert_types::{ClientId, Hash, Level, MAX_PAYLOAD_BYTES, Outcome, Refusal, Submission, Transaction};
@@ -123,7 +124,7 @@ impl Candidate {
 }
 
 /// Returns the result of CheckTx and of the admission for each of `submissions`. An error or a refusal means that the
-/// request has passed the transaction on to nobody.
+/// request has passed the transaction on to nobody, and neither has one that was open at its arrival.
 ///
 /// Once the protocol thread or the application has the transactions, only its reply can refuse them.
 pub(crate) async fn submit_to_pool(
@@ -132,19 +133,23 @@ pub(crate) async fn submit_to_pool(
     origin: Origin,
     deadline: Instant,
 ) -> Vec<Result<Outcome>> {
-    let count = submissions.len();
-    let Some(host) = &api.application else {
-        let (command, reply) = Command::build_submit(submissions, origin);
-        if let Err(error) = api.commands.send(command).await {
-            return vec![Err(error); count];
+    let (count, request) = (submissions.len(), api.open_submissions.add_request(&submissions, &origin));
+    let reply = match &api.application {
+        Some(host) => host.submit_transactions(&api.ledger, submissions, origin).map(Either::Left),
+        None => {
+            let (command, reply) = Command::build_submit(submissions, origin);
+            let reply = async { Some(reply.await.ok()?.into_iter().map(Ok).collect()) };
+            api.commands.send(command).await.map(|()| Either::Right(reply))
         }
-        let reply = async { Some(reply.await.ok()?.into_iter().map(Ok).collect()) };
-        return wait_for_outcomes(api, count, deadline, reply).await;
     };
-    match host.submit_transactions(&api.ledger, submissions, origin) {
-        Ok(reply) => wait_for_outcomes(api, count, deadline, reply).await,
-        Err(error) => vec![Err(error); count],
-    }
+    // The task outlives a client that disconnects, as the submission does.
+    let outcomes = tokio::spawn(request.merge_outcomes(async move {
+        match reply {
+            Ok(reply) => reply.await,
+            Err(error) => Some(vec![Err(error); count]),
+        }
+    }));
+    wait_for_outcomes(api, count, deadline, async { outcomes.await.ok()? }).await
 }
 
 /// Waits until `deadline`, or for [`MIN_REPLY_TIMEOUT`] if that is later, but not long after the node stops being ready.

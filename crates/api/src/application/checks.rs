@@ -16,7 +16,7 @@ impl ApplicationHost {
         ledger: &Ledger,
         submissions: Vec<Submission>,
         origin: Origin,
-    ) -> Result<impl Future<Output = Option<Vec<Result<Outcome>>>>> {
+    ) -> Result<impl Future<Output = Option<Vec<Result<Outcome>>>> + use<>> {
         self.ensure_ready()?;
         // No Commit would end the check's hold on the sender's nonce.
         if ledger.is_execution_stalled() {

@@ -64,6 +64,33 @@ async fn each_outcome_has_its_code_and_a_dropped_reply_is_unknown() {
 }
 
 #[tokio::test]
+async fn refused_copy_shares_the_outcome_of_a_waiting_original_whose_client_has_gone() {
+    let (validator, transactions) = (start_without_replies(), build_transactions(3, 8));
+    let refusal = Outcome::Refused(Refusal::Overloaded);
+    let original = validator.spawn_request(build_submission("/batch", &transactions));
+    let original_command = take_command(&validator).await;
+    original.abort();
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        copies.push(validator.spawn_request(build_submission("/batch", &transactions)));
+        send_outcomes(take_command(&validator).await, &[refusal; 3]);
+    }
+    // Followers that list each other would otherwise wait for themselves.
+    let mut request = build_submission("/batch", &transactions);
+    request.headers_mut().insert("tiercert-via", "1".parse().unwrap());
+    let forwarded = validator.spawn_request(request);
+    send_outcomes(take_command(&validator).await, &[refusal; 3]);
+    forwarded.await.unwrap().assert_error(429, "overloaded");
+    send_outcomes(original_command, &[Outcome::Accepted, Outcome::Unknown, refusal]);
+    for copy in copies {
+        assert_eq!(
+            parse_results(&copy.await.unwrap()),
+            [&format_id(&transactions[0]), "timeout", "overloaded"]
+        );
+    }
+}
+
+#[tokio::test]
 async fn wait_outlasts_an_unknown_outcome_and_its_refusal_shows_the_submission() {
     let (mut validator, transactions) = (start_without_replies(), build_transactions(3, 8));
     let mut requests = Vec::new();

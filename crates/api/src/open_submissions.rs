@@ -1,0 +1,110 @@
+//! Gives a copy of a transaction that waits at this node the outcome of the original.
+//!
+//! A browser or a proxy repeats a request whose connection has failed, and shows only the answer to the copy. The
+//! original continues meanwhile, at CheckTx, at the admission or in a follower's stream.
+//!
+//! Invariant: a request refuses a transaction only after each request that had it at its arrival has refused it too.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tiercert_application::Origin;
+use tiercert_types::{Hash, IdHasher, Outcome, Submission};
+use tokio::sync::watch;
+
+use crate::error::Result;
+
+/// The capacity that the table keeps without entries.
+const MIN_CAPACITY: usize = 64;
+
+/// For each transaction of a request, its outcome unless it was refused or rejected. It is unset while the request is open.
+type PassedOutcomes = Option<Box<[Option<Outcome>]>>;
+
+/// An open request, and the index of a transaction in it.
+type Holder = (watch::Receiver<PassedOutcomes>, usize);
+
+/// By id, the latest open request. `max_request_bytes` bounds it.
+#[derive(Default)]
+pub(crate) struct OpenSubmissions(Mutex<HashMap<Hash, Holder, IdHasher>>);
+
+/// One request's part of [`OpenSubmissions`]. If it is dropped, the outcome of its copies is unknown.
+pub(crate) struct OpenRequest {
+    table: Arc<OpenSubmissions>,
+    ids: Vec<Hash>,
+    /// The earlier holders of its transactions, each with the index in this request.
+    originals: Vec<(usize, Holder)>,
+    outcomes: watch::Sender<PassedOutcomes>,
+    _request_body: Bytes,
+}
+
+impl OpenSubmissions {
+    pub fn add_request(self: &Arc<Self>, submissions: &[Submission], origin: &Origin) -> OpenRequest {
+        let ids = Vec::from_iter(submissions.iter().map(|submission| submission.id));
+        let ((outcomes, receiver), mut originals) = (watch::channel(None), Vec::new());
+        let mut holders = self.0.lock();
+        for (index, &id) in ids.iter().enumerate() {
+            match holders.entry(id) {
+                Entry::Vacant(entry) => _ = entry.insert((receiver.clone(), index)),
+                // A follower tracks its own attempts, and the original may wait for it if two followers list each other.
+                Entry::Occupied(entry) if !origin.via.is_empty() || entry.get().0.same_channel(&receiver) => {
+                }
+                Entry::Occupied(mut entry) => {
+                    originals.push((index, entry.insert((receiver.clone(), index))))
+                }
+            }
+        }
+        OpenRequest {
+            table: self.clone(),
+            ids,
+            originals,
+            outcomes,
+            _request_body: origin.request_body.clone(),
+        }
+    }
+}
+
+impl OpenRequest {
+    /// Returns the outcomes of `reply`, but that of the original for each copy that was not accepted.
+    pub async fn merge_outcomes(
+        mut self,
+        reply: impl Future<Output = Option<Vec<Result<Outcome>>>>,
+    ) -> Option<Vec<Result<Outcome>>> {
+        let mut outcomes = reply.await?;
+        for (index, (mut original, original_index)) in std::mem::take(&mut self.originals) {
+            let Some(outcome @ (Err(_) | Ok(Outcome::Refused(_)))) = outcomes.get_mut(index) else {
+                continue;
+            };
+            let passed = original.wait_for(Option::is_some).await.ok();
+            let passed = passed.and_then(|passed| passed.as_ref()?.get(original_index).copied());
+            if let Some(passed) = passed.unwrap_or(Some(Outcome::Unknown)) {
+                *outcome = Ok(passed);
+            }
+        }
+        let get_passed = |outcome: &Result<Outcome>| {
+            outcome.as_ref().ok().copied().filter(|outcome| !matches!(outcome, Outcome::Refused(_)))
+        };
+        self.outcomes.send_replace(Some(outcomes.iter().map(get_passed).collect()));
+        Some(outcomes)
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        let (own, mut holders) = (self.outcomes.subscribe(), self.table.0.lock());
+        for &id in &self.ids {
+            if let Entry::Occupied(entry) = holders.entry(id)
+                && entry.get().0.same_channel(&own)
+            {
+                entry.remove();
+            }
+        }
+        let length = holders.len().max(MIN_CAPACITY);
+        if holders.capacity() > 8 * length {
+            holders.shrink_to(2 * length);
+        }
+    }
+}
