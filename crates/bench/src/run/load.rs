@@ -66,6 +66,8 @@ struct Generator {
     /// For each entry validator, the client of its senders and the nodes that it uses, once it is needed.
     clients: Vec<OnceLock<(Client, Vec<u32>)>>,
     shared_client: Client,
+    /// For a named sender, a client with its own source address. That reaches only the nodes on this machine.
+    sender_client: Option<Client>,
     proven_blocks: Mutex<HashSet<(Height, Hash)>>,
     /// The measured transactions without an outcome, plus one until the last of them is dispatched.
     pending_count: AtomicUsize,
@@ -123,14 +125,15 @@ impl Generator {
         let plan = &context.plan;
         let request_timeout = Duration::from_millis(plan.scenario.deadline_ms);
         // Validators tell senders apart by their addresses, of which only the loopback network has spare ones.
-        let is_loopback = context.api_addresses.iter().all(|address| address.contains("127.0.0.1:"));
-        let local_address = (named_sender.filter(|_| is_loopback))
-            .map(|sender| Ipv4Addr::from_bits(FIRST_SENDER_ADDRESS.to_bits() + u32::from(sender)).into());
-        let options =
-            Options { request_timeout, local_address, http2_prior_knowledge: true, ..Options::default() };
+        let options = Options { request_timeout, http2_prior_knowledge: true, ..Options::default() };
+        let create_sender_client = |sender: u16| {
+            let address = Ipv4Addr::from_bits(FIRST_SENDER_ADDRESS.to_bits() + u32::from(sender));
+            context.create_client(Options { local_address: Some(address.into()), ..options.clone() })
+        };
         Ok(Self {
             context: context.clone(),
             clients: plan.iter_validators().map(|_| OnceLock::new()).collect(),
+            sender_client: named_sender.map(create_sender_client).transpose()?,
             shared_client: context.create_client(options)?,
             proven_blocks: Mutex::default(),
             pending_count: AtomicUsize::new(1),
@@ -150,8 +153,15 @@ impl Generator {
             validators.extend(self.iter_remote_entries(entry).filter(|_| is_extended));
             let (mut seen, nodes) =
                 (HashSet::new(), validators.into_iter().map(|validator| plan.get_serving_node(validator)));
-            let nodes = Vec::from_iter(nodes.filter(|&node| seen.insert(node)));
-            (self.context.select_endpoints(&self.shared_client, &nodes), nodes)
+            let mut nodes = Vec::from_iter(nodes.filter(|&node| seen.insert(node)));
+            let is_local = |node: &u32| {
+                let address = &self.context.api_addresses[*node as usize];
+                address.contains("127.0.0.1:")
+                    || (plan.get_placement(*node).host == self.context.host && !address.contains('['))
+            };
+            let sender_client = self.sender_client.as_ref().filter(|_| is_local(&nodes[0]));
+            nodes.retain(|node| sender_client.is_none() || is_local(node));
+            (self.context.select_endpoints(sender_client.unwrap_or(&self.shared_client), &nodes), nodes)
         })
     }
 
