@@ -1,6 +1,6 @@
 //! Requests from the HTTP thread to the protocol thread.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tiercert_application::Origin;
@@ -36,6 +36,8 @@ pub enum Command {
     Submit {
         submissions: Vec<Submission>,
         client: ClientId,
+        /// The start of the request's waits at this node.
+        arrival_time: Instant,
         /// The `tiercert-via` header of the request, or empty.
         via: Bytes,
         /// Its part of `max_request_bytes` accounts for `submissions`, also if the client has gone.
@@ -66,8 +68,10 @@ impl Command {
         submissions: Vec<Submission>,
         origin: Origin,
     ) -> (Self, oneshot::Receiver<Outcomes>) {
-        let (Origin { client, via, request_body }, (reply, outcomes)) = (origin, oneshot::channel());
-        (Self::Submit { submissions, client, via, request_body, reply }, outcomes)
+        let (Origin { client, via, request_body, queued_at }, (reply, outcomes)) =
+            (origin, oneshot::channel());
+        let arrival_time = queued_at.unwrap_or_else(Instant::now);
+        (Self::Submit { submissions, client, arrival_time, via, request_body, reply }, outcomes)
     }
 }
 

@@ -74,6 +74,8 @@ pub struct Origin {
     pub via: Bytes,
     /// Its part of `max_request_bytes` accounts for the request's transactions, also if the client has gone.
     pub request_body: Bytes,
+    /// When the request began to wait for CheckTx, if it has.
+    pub queued_at: Option<std::time::Instant>,
 }
 
 /// A validator or follower. The reads may block, and ask only for heights within the reported [`Progress`].

@@ -106,7 +106,8 @@ impl Request {
             let checked = std::mem::take(&mut self.checked);
             self.forwarded = checked.iter().map(|(index, submission)| (*index, submission.id)).collect();
             let submissions = checked.into_iter().map(|(_, submission)| submission).collect();
-            Part { request_number: self.number, submissions, origin: self.origin.clone() }
+            let origin = Origin { queued_at: Some(self.arrival_time), ..self.origin.clone() };
+            Part { request_number: self.number, submissions, origin }
         })
     }
 

@@ -297,9 +297,14 @@ impl Driver<'_> {
     /// A reply fails only when the client has gone, which needs no handling.
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit { submissions, client, reply, .. } => self
-                .submission_requests
-                .submit_transactions(submissions, client, reply, self.supervisor.get_validator_mut()),
+            Command::Submit { submissions, client, arrival_time, reply, .. } => {
+                self.submission_requests.submit_transactions(
+                    submissions,
+                    (client, arrival_time),
+                    reply,
+                    self.supervisor.get_validator_mut(),
+                )
+            }
             Command::RelayNonce { nonce, reply } => {
                 let Some(validator) = self.supervisor.get_validator_mut() else { return };
                 validator.relay_nonce(nonce, self.node.clock.read());

@@ -1,6 +1,6 @@
 //! Passes the API's submissions to the validator, and answers each request once all its transactions have a result.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Instant};
 
 use tiercert_api::{Outcome, Outcomes, Submission};
 use tiercert_protocol::{Admission, Ticket, Validator};
@@ -32,14 +32,15 @@ impl SubmissionRequests {
     pub fn submit_transactions(
         &mut self,
         submissions: Vec<Submission>,
-        client: ClientId,
+        (client, arrival_time): (ClientId, Instant),
         reply: oneshot::Sender<Outcomes>,
         validator: Option<&mut Validator>,
     ) {
         self.last_request_id += 1;
         let (mut validator, mut deferred_count) = (validator.ok_or(Refusal::Syncing), 0);
+        let waited_us = arrival_time.elapsed().as_micros() as u64;
         let submit_transaction = |(index, Submission { id, transaction, gas_wanted })| {
-            let ticket = Ticket { request_id: self.last_request_id, index };
+            let ticket = Ticket { request_id: self.last_request_id, index, waited_us };
             match validator.as_mut().map_err(|refusal| *refusal)?.submit(
                 id,
                 transaction,
@@ -69,7 +70,7 @@ impl SubmissionRequests {
     }
 
     pub fn send_replies(&mut self, validator: &mut Validator) {
-        while let Some((Ticket { request_id, index }, result)) = validator.take_decision() {
+        while let Some((Ticket { request_id, index, .. }, result)) = validator.take_decision() {
             let request = self.requests.get_mut(&request_id).expect("each ticket has a request");
             request.admissions[index] = result.into();
             request.deferred_count -= 1;

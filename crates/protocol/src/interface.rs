@@ -227,6 +227,8 @@ impl<Peer> Output<Peer> {
 pub struct Ticket {
     pub request_id: u64,
     pub index: usize,
+    /// How long it has already waited at this node, as for CheckTx. Its wait for admission is that much shorter.
+    pub waited_us: u64,
 }
 
 /// The result of a submission that is not refused at once.

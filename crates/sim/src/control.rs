@@ -370,8 +370,10 @@ impl Simulation {
     ) -> Option<Result<(), Refusal>> {
         let instance =
             self.processes[process].instance.as_mut().filter(|instance| instance.paused_events.is_none())?;
-        let (id, ticket) =
-            (transaction.compute_id(), Ticket { request_id: 0, index: self.deferred_ids.len() });
+        let (id, ticket) = (
+            transaction.compute_id(),
+            Ticket { request_id: 0, index: self.deferred_ids.len(), waited_us: 0 },
+        );
         let result = instance.call(|supervisor| {
             let copy = Transaction { payload: transaction.payload.to_vec().into(), ..*transaction };
             // The simulated application takes one unit of gas for each byte.

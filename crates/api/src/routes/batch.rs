@@ -195,7 +195,7 @@ pub(super) async fn submit_batch(
     let (deadline, mut submitted_length) = (Instant::now() + Duration::from_millis(timeout_ms), 0);
     if !submissions.is_empty() {
         let _lease = charge_errors(&api, client, &mut candidates);
-        let origin = Origin { client, via, request_body: request_body.clone() };
+        let origin = Origin { client, via, request_body: request_body.clone(), queued_at: None };
         submitted_length =
             apply_outcomes(&api, &mut candidates, submit_to_pool(&api, submissions, origin, deadline).await);
     }

@@ -157,7 +157,7 @@ impl<'a> Wait<'a> {
         let (mut candidate, mut is_known) = (Candidate { id, expires_at_ms, standing }, true);
         if standing.needs_pool() {
             let request_body = api.uploads.charge_submission(body, client, 1, 0)?;
-            let origin = Origin { client, via: Bytes::new(), request_body };
+            let origin = Origin { client, request_body, ..Origin::default() };
             let submissions = vec![Submission { id, transaction, gas_wanted: 0 }];
             let outcome = submit_to_pool(api, submissions, origin, self.deadline).await.remove(0);
             is_known = candidate.apply_outcome(&api.ledger, outcome)?;

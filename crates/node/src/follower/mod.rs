@@ -426,7 +426,7 @@ impl Driver<'_> {
             Command::Submit { submissions, reply, .. } if drain.state.is_some() => {
                 let _ = reply.send(vec![Outcome::Refused(Refusal::Syncing); submissions.len()]);
             }
-            Command::Submit { submissions, client, via, request_body, reply } => {
+            Command::Submit { submissions, client, via, request_body, reply, .. } => {
                 let reply = forwarding::Reply {
                     sender: reply,
                     submission_count: submissions.len(),

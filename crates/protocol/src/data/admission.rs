@@ -51,6 +51,10 @@ fn get_memory_bytes(entry: &Entry) -> usize {
     entry.transaction.get_encoded_size() + OVERHEAD_BYTES
 }
 
+fn compute_wait_us(lifetime_us: u64, ticket: Ticket) -> u64 {
+    (lifetime_us / LIFETIME_DIVISOR).min(MAX_WAIT_US.saturating_sub(ticket.waited_us)).max(MIN_WAIT_US)
+}
+
 impl AdmissionQueue {
     pub fn is_empty(&self) -> bool {
         self.submissions.is_empty()
@@ -86,9 +90,7 @@ impl AdmissionQueue {
             self.overloaded_until_us = context.get_deadline_us(OVERLOAD_US);
             return Err(Refusal::Overloaded);
         }
-        let lifetime_us = entry.get_lifetime_us(context);
-        let timeout_at_us =
-            context.get_deadline_us((lifetime_us / LIFETIME_DIVISOR).clamp(MIN_WAIT_US, MAX_WAIT_US));
+        let timeout_at_us = context.get_deadline_us(compute_wait_us(entry.get_lifetime_us(context), ticket));
         self.scan_at_us = if queue.is_empty() { timeout_at_us } else { self.scan_at_us.min(timeout_at_us) };
         queue.push(client, size, Submission { entry, ticket, timeout_at_us, is_light });
         if is_light {
@@ -153,5 +155,16 @@ impl AdmissionQueue {
 
     pub fn take_decision(&mut self) -> Option<Decision> {
         self.decisions.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_waits_at_the_node_shorten_the_wait_for_admission() {
+        let compute = |waited_us| compute_wait_us(60_000_000, Ticket { request_id: 0, index: 0, waited_us });
+        assert_eq!([0, 1_200_000, 8_000_000].map(compute), [2_000_000, 800_000, MIN_WAIT_US]);
     }
 }
