@@ -95,6 +95,9 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         "transactions: {} scheduled, {} completed, {} refused, {} timed out",
         transactions.scheduled, transactions.completed, transactions.refused, transactions.timed_out
     ));
+    if summary.probe_transaction_count > 0 {
+        lines.push(format!("the harness added {} transactions as probes", summary.probe_transaction_count));
+    }
     lines.extend(
         summary.executions.map(|own| format!("results: {} succeeded, {} failed", own.succeeded, own.failed)),
     );

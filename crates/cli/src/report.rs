@@ -94,6 +94,7 @@ pub fn run_sweep(arguments: SweepArguments) -> anyhow::Result<()> {
         modes: arguments.modes,
         repeat_count: arguments.repeats,
         is_quick: arguments.quick,
+        current_validators: Some(arguments.verdict.current_validators.into()),
     };
     let options = SweepOptions {
         output_directory: &arguments.verdict.out,

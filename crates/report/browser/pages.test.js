@@ -15,7 +15,7 @@ const SCREENS = [
 /** The width of A4 paper between margins of 1 cm. */
 const PAPER = { width: 718, colorScheme: "light" };
 const SWEEP_SECTIONS = ["finality", "time", "stages", "transactions", "cost", "quorum", "runs", "method"];
-const EXPERIMENT_SECTIONS = ["backlog", "bad-shares", "timeouts", "changes", "region-loss"];
+const EXPERIMENT_SECTIONS = ["backlog", "bad-shares", "timeouts", "changes", "peak", "region-loss"];
 const PAGES = {
   "synthetic/report.html": [...SWEEP_SECTIONS, ...EXPERIMENT_SECTIONS, "setups"],
   "synthetic/run0/report.html": ["finality", "timeouts", "method"],

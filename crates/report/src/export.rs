@@ -8,6 +8,7 @@ use crate::{
     contention::{find_cpu_utilization, find_steal_fraction},
     format::get_mode_name,
     group::{Group, Point, convert_latency, count_hosts, describe_machines},
+    load::{count_failed, count_scheduled},
     results::Summary,
     verdict::judge_group,
 };
@@ -26,6 +27,8 @@ pub fn format_json(groups: &[Group], failures: &[Failure], verdict: &Verdict) ->
             "host_saturated": point.is_saturated(),
             "host_contended": point.is_contended(),
             "latency_ms": point.latency_ms,
+            "scheduled_transactions": point.compute_sum(count_scheduled),
+            "failed_transactions": point.compute_sum(count_failed),
             "combine_cpu_ms_per_block": point.compute_mean(|run| run.combine.cpu_ms_per_block),
             "violations": Vec::from_iter(point.runs.iter().flat_map(|run| &run.violations)),
         })
@@ -130,6 +133,8 @@ fn describe_run(group: &Group, run: &Summary) -> Row {
         ("violations", run.violations.len().to_string()),
         ("max_cpu_utilization", format_cell(find_cpu_utilization(run))),
         ("max_steal_fraction", find_steal_fraction(run).map(format_cell).unwrap_or_default()),
+        ("all_transactions", count_scheduled(run).to_string()),
+        ("all_transactions_failed", count_failed(run).to_string()),
     ];
     let mut row = describe_point(group, &Point::new(vec![run]));
     row.retain(|(column, _)| !column.contains("repeat"));

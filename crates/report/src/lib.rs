@@ -13,6 +13,7 @@ mod export;
 mod files;
 mod format;
 mod group;
+mod load;
 mod network;
 mod page;
 mod phases;

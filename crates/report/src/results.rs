@@ -38,6 +38,9 @@ pub struct Summary {
     /// What a harness that drops timeouts would print as p99. It is for comparison only.
     pub p99_without_timeouts_ms: PerLevel<Option<f64>>,
     pub transactions: Transactions,
+    /// The harness's own accepted transactions in the measured window, which show whether a node loses one. They add to the load.
+    #[serde(default)]
+    pub probe_transaction_count: usize,
     /// `None` without an application.
     pub executions: Option<Executions>,
     /// The part of `transactions` that each of the scenario's named senders sent.
@@ -492,6 +495,8 @@ pub struct Stage {
 pub struct FaultOutcome {
     pub kind: String,
     pub target_count: usize,
+    /// Those that are validators of the genesis. `None` in a summary of version 0.5.0 or earlier.
+    pub genesis_target_count: Option<usize>,
     /// Counted from the end of the warm-up. `None` stands for the cluster's start.
     pub start_s: Option<f64>,
     /// `None` if the fault lasted.

@@ -14,6 +14,7 @@ use crate::{
     confidence::MIN_ROUND_COUNT,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, Point, compute_median},
+    load::{MIN_SUCCESS_FRACTION, count_failed, count_scheduled},
     results::{NetworkKind, Summary},
 };
 
@@ -104,6 +105,14 @@ fn lacks_stated_delays(run: &Summary) -> bool {
     is_real && run.floor_ms > 0.0 && (run.hosts.len() == 1 || is_below_floor)
 }
 
+/// Whether a change of the set gave a measured round another number of validators than the genesis has.
+fn has_rounds_of_another_size(run: &Summary) -> bool {
+    run.round_rows.iter().filter_map(|round| round.height).any(|height| {
+        let epoch = run.epochs.iter().rfind(|epoch| epoch.first_height <= height);
+        epoch.is_some_and(|epoch| epoch.validators != run.validators)
+    })
+}
+
 /// Returns what keeps the latency of `point` from counting as evidence.
 fn list_disqualifications(point: &Point) -> Vec<String> {
     let share_cost_ms = compute_median(point.runs.iter().map(|run| run.serial_share_cost_ms));
@@ -114,6 +123,10 @@ fn list_disqualifications(point: &Point) -> Vec<String> {
         (
             point.has_few_rounds(),
             format!("{} rounds are too few (a p99 needs {MIN_ROUND_COUNT})", point.round_count),
+        ),
+        (
+            point.runs.iter().any(|run| has_rounds_of_another_size(run)),
+            "a change gave some rounds another number of validators".into(),
         ),
         (point.is_saturated(), "a host's CPU was saturated".into()),
         (point.is_emulator_bottleneck(), "the network emulator could not keep up".into()),
@@ -155,8 +168,20 @@ fn judge_mode(group: &Group, mode: CombineMode, criteria: Criteria) -> (Answer, 
     if is_met && point.runs.iter().any(|run| !run.unexpected_exits.is_empty()) {
         disqualifications.push("a validator exited by itself".into());
     }
+    let [failed_count, scheduled_count] =
+        [count_failed, count_scheduled].map(|count| point.compute_sum(count));
+    if is_met && ((scheduled_count - failed_count) as f64) < MIN_SUCCESS_FRACTION * scheduled_count as f64 {
+        let [failed, scheduled] = [failed_count, scheduled_count].map(format_count);
+        disqualifications.push(format!("{failed} of {scheduled} transactions failed"));
+    }
+    let transaction_p99 = match point.runs[0].transactions.scheduled {
+        0 => String::new(),
+        _ => {
+            format!(". A transaction's p99: {}", format_latency(point.find_transaction_ms(|times| times.p99)))
+        }
+    };
     let finding = format!(
-        "In {name} mode with {size} validators, the p99 time to finality is {}{}, {} the target of {}",
+        "In {name} mode with {size} validators, the p99 time to finality is {}{}, {} the target of {}{transaction_p99}",
         if p99_ms.is_infinite() { "a " } else { "" },
         format_latency(p99_ms),
         if is_met { "within" } else { "above" },

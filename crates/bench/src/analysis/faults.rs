@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tiercert_report::results::{FaultOutcome, Outage};
-use tiercert_types::Level;
+use tiercert_types::{Epoch, Level};
 
 use super::{latency::Streams, ranking::find_slowest};
 use crate::{
@@ -20,9 +20,11 @@ fn compute_elapsed_s(start_us: Option<i64>, end_us: Option<i64>) -> Option<f64> 
 }
 
 pub(super) fn summarize_faults(recording: &Recording) -> Vec<FaultOutcome> {
+    let genesis_set = recording.get_set(Epoch::ZERO);
     let describe_fault = |(index, actual): &(usize, PlannedFault)| FaultOutcome {
         kind: actual.spec.kind.to_string(),
         target_count: actual.targets.len(),
+        genesis_target_count: Some(actual.targets.iter().filter(|&&node| genesis_set.contains(node)).count()),
         start_s: actual.start_us.map(convert_to_seconds),
         end_s: actual.end_us.map(convert_to_seconds),
         expects_catch_up: actual.has_catch_up && actual.end_us.is_some() && !actual.targets.is_empty(),

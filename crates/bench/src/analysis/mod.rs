@@ -63,6 +63,7 @@ pub fn summarize(recording: &Recording) -> Summary {
             compute_p99_without_timeouts(iter_latencies(level))
         }),
         transactions: transactions.summarize_all(),
+        probe_transaction_count: transactions.count_probes(),
         executions: transactions.summarize_executions(),
         named_senders: transactions.summarize_named_senders(),
         batches: batches::summarize_batches(recording, &streams),

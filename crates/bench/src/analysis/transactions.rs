@@ -35,6 +35,13 @@ impl<'a> TransactionAnalysis<'a> {
         self.summarize_transactions(self.transactions.iter())
     }
 
+    pub fn count_probes(&self) -> usize {
+        let window_us = 0..convert_to_us(self.recording.plan.scenario.duration_s);
+        let is_measured =
+            |event: &Event| matches!(event, Event::Accepted(own) if window_us.contains(&own.sent_us));
+        self.recording.iter_events().filter(|(_, event)| is_measured(event)).count()
+    }
+
     /// Returns `None` without an application.
     pub fn summarize_executions(&self) -> Option<Executions> {
         let scenario = &self.recording.plan.scenario;

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use tiercert_report::results::UnexpectedExit;
-use tiercert_types::{ApplicationState, Level};
+use tiercert_types::{ApplicationState, Level, MAX_UNCERTIFIED_COUNT};
 
 use super::{
     answers::{get_staleness_limit_us, is_level_bounded},
@@ -36,17 +36,39 @@ pub(super) fn check_exits(recording: &Recording, violations: &mut Violations) {
     }
 }
 
+/// No application differs from a certified result, and t of them agree.
 pub(super) fn check_applications(recording: &Recording, violations: &mut Violations) {
+    let (mut diverged_nodes, mut waiting_nodes) = (BTreeMap::new(), BTreeMap::new());
+    let set = recording.get_set(recording.membership.get_latest_epoch());
     for (_, event) in recording.iter_events() {
-        if let Event::Application { node, status } = event
-            && status.state == ApplicationState::Diverged
+        let Event::Application { node, status } = event else { continue };
+        if status.state == ApplicationState::Diverged {
+            diverged_nodes.entry(node).or_insert(status.app_height);
+        } else if set.contains(*node)
+            && status.app_height.saturating_sub(status.certified_app_height) >= MAX_UNCERTIFIED_COUNT
         {
-            let message = format!(
-                "the application of node {node} differs from a certified result, at app_height {}",
-                status.app_height
-            );
-            violations.add("availability", message);
+            waiting_nodes.insert(node, status.certified_app_height + 1);
         }
+    }
+    for (node, app_height) in diverged_nodes {
+        let message = format!(
+            "the application of node {node} differs from a certified result, at app_height {app_height}"
+        );
+        violations.add("availability", message);
+    }
+    // Without a certified result to differ from, no application knows that it has diverged.
+    let has_quorum =
+        Phases::from_possible_faults(recording).list_quorum_spans().iter().any(|span| span.end_us.is_none());
+    if let Some(app_height) = waiting_nodes.values().max()
+        && has_quorum
+        && waiting_nodes.len() >= set.get_threshold()
+    {
+        let message = format!(
+            "{} applications have executed app_height {app_height} and all later blocks, but no block certifies it: \
+             their results differ",
+            waiting_nodes.len()
+        );
+        violations.add("availability", message);
     }
 }
 

@@ -45,10 +45,7 @@ impl Monitor {
         let (context, mut waits) = (self.context.clone(), JoinSet::new());
         for &validator in validators {
             let client = context.select_endpoints(&self.client, &[validator]);
-            waits.spawn_on(
-                wait_until_at_tip(context.clone(), validator, client, end_us),
-                self.runtime.handle(),
-            );
+            waits.spawn_on(wait_until_at_tip(context.clone(), client, end_us), self.runtime.handle());
         }
         self.catch_ups.push(self.runtime.spawn(async move {
             let time_us = waits.join_all().await.into_iter().fold(end_us, i64::max);
@@ -82,10 +79,10 @@ fn compute_max_tip_age_us(genesis: &Genesis) -> i64 {
     MAX_TIP_AGE_US + (genesis.block_interval_ms + MAX_HOP_COUNT * extra_delay_ms) as i64 * 1000
 }
 
-/// A validator serves `latest` only while it is ready. One that leaves the set need not catch up.
-async fn wait_until_at_tip(context: Arc<Context>, validator: u32, client: Client, end_us: i64) -> i64 {
+/// A validator serves `latest` only while it is ready. A leaver goes on as a follower.
+async fn wait_until_at_tip(context: Arc<Context>, client: Client, end_us: i64) -> i64 {
     let max_age_us = compute_max_tip_age_us(&context.genesis);
-    while !context.membership.lock().has_left(validator) {
+    loop {
         let is_executing = context.genesis.application.is_none()
             || fetch_application(&client).await.is_some_and(|status| status.state == ApplicationState::Ready);
         if is_executing && let Ok(latest) = client.get_latest_finality(Level::Full).await {
@@ -96,5 +93,4 @@ async fn wait_until_at_tip(context: Arc<Context>, validator: u32, client: Client
         }
         sleep(POLL_INTERVAL).await;
     }
-    end_us
 }

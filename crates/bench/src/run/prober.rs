@@ -13,7 +13,7 @@ use std::{
 
 use reqwest::{Client, RequestBuilder, Response};
 use tiercert_client::Height;
-use tiercert_types::{Finality, Hash, Level, Transaction, TransactionProof};
+use tiercert_types::{ApplicationState, Finality, Hash, Level, Status, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
     task::JoinSet,
@@ -28,9 +28,10 @@ use crate::history::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for which one probe watches an open stream.
 const STREAM_WINDOW: Duration = Duration::from_millis(500);
-/// The time between two transactions that are sent only once: on a host, and to one node. With a few nodes, each has
-/// such a transaction in flight at any handover.
-const ACCEPTANCE_SPACING: Duration = Duration::from_millis(10);
+/// The transactions that are sent only once, on all hosts together: this part of the load, and at least the next rate.
+const ACCEPTANCE_LOAD_FRACTION: f64 = 0.02;
+const MIN_ACCEPTANCES_PER_SECOND: f64 = 10.0;
+/// The least time between two of them to one node.
 const MIN_ACCEPTANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The heights below the highest known one from which a request for a finality object draws.
 const LOOKUP_HEIGHT_COUNT: u64 = 128;
@@ -83,7 +84,10 @@ impl Prober {
         // An application may reject these payloads, also after it has accepted them.
         let tracks_acceptances =
             scenario.application.is_none() && (!scenario.changes.is_empty() || scenario.followers > 0);
-        let acceptance_interval = MIN_ACCEPTANCE_INTERVAL.max(ACCEPTANCE_SPACING * modes.len() as u32);
+        let rate =
+            MIN_ACCEPTANCES_PER_SECOND.max(ACCEPTANCE_LOAD_FRACTION * scenario.load.transactions_per_second);
+        let acceptance_interval = MIN_ACCEPTANCE_INTERVAL
+            .max(Duration::from_secs_f64(self.context.plan.get_node_count() as f64 / rate));
         for (&validator, &mode) in modes {
             self.tasks.entry(validator).or_insert_with(|| {
                 let endpoint = Arc::new(Endpoint {
@@ -96,6 +100,9 @@ impl Prober {
                 let (mut tasks, handle) = (JoinSet::new(), self.runtime.handle());
                 tasks.spawn_on(endpoint.clone().probe_latest(), handle);
                 tasks.spawn_on(endpoint.clone().probe_lookups(), handle);
+                if scenario.application.is_some() {
+                    tasks.spawn_on(endpoint.clone().probe_divergence(), handle);
+                }
                 if tracks_acceptances {
                     tasks.spawn_on(endpoint.clone().probe_acceptances(acceptance_interval), handle);
                 }
@@ -177,6 +184,22 @@ impl Endpoint {
                 self.context.recorder.record(Event::Accepted(acceptance));
             }
             sleep(interval).await;
+        }
+    }
+
+    /// Records the first status with a diverged application, which a restart could hide from the reading at the end.
+    async fn probe_divergence(self: Arc<Self>) {
+        loop {
+            self.sleep_randomly().await;
+            let fetch_status = async {
+                let response = send_request(self.client.get(self.get_url("status"))).await.ok()?;
+                response.json::<Status>().await.ok()?.application
+            };
+            if let Ok(Some(status)) = timeout(REQUEST_TIMEOUT, fetch_status).await
+                && status.state == ApplicationState::Diverged
+            {
+                return self.context.recorder.record(Event::Application { node: self.validator, status });
+            }
         }
     }
 

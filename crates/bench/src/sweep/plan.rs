@@ -12,6 +12,7 @@ use crate::{
 
 const DEFAULT_SCENARIO: &str = include_str!("zaredo.toml");
 const DEFAULT_SIZES: [usize; 7] = [10, 50, 100, 250, 500, 750, 1000];
+const MIN_SIZE: usize = 4;
 const DEFAULT_MODES: [CombineMode; 3] = [CombineMode::Batch, CombineMode::Individual, CombineMode::Serial];
 const DEFAULT_REPEAT_COUNT: u64 = 3;
 const QUICK_OVERRIDES: [&str; 3] = ["duration_s=8", "warmup_s=2", "deadline_ms=4000"];
@@ -28,6 +29,8 @@ pub struct SweepRequest {
     pub modes: Vec<CombineMode>,
     pub repeat_count: Option<u64>,
     pub is_quick: bool,
+    /// The verdict is on twice this size, so the default sizes include both if they fit the machine.
+    pub current_validators: Option<usize>,
 }
 
 impl SweepRequest {
@@ -62,6 +65,15 @@ impl SweepRequest {
             if self.is_quick {
                 sizes = [0, largest / 10, largest / 2, largest].map(|size| size.max(DEFAULT_SIZES[0])).into();
             }
+            if let Some(size) = self.current_validators.filter(|size| 2 * size <= capacity) {
+                sizes.extend([size, 2 * size].into_iter().filter(|&size| size >= MIN_SIZE));
+            }
+        }
+        if let Some(size) = self.current_validators.map(|size| 2 * size).filter(|size| !sizes.contains(size))
+        {
+            tracing::warn!(
+                "the sweep has no run with {size} validators, so it cannot give a verdict: see --sizes"
+            );
         }
         sizes.sort_unstable();
         sizes.dedup();
@@ -134,6 +146,12 @@ mod tests {
         );
         let explicit = SweepRequest { sizes: vec![2000, 4, 4], ..quick };
         assert_eq!(explicit.select_sizes(Some(&create_hardware(2, 24_000))), [4, 2000]);
+    }
+
+    #[test]
+    fn default_sizes_include_the_current_one_and_its_double() {
+        let request = SweepRequest { is_quick: true, current_validators: Some(7), ..SweepRequest::default() };
+        assert_eq!(request.select_sizes(Some(&create_hardware(2, 24_000))), [7, 10, 14, 25, 50]);
     }
 
     #[test]

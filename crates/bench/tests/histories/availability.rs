@@ -41,6 +41,17 @@ fn diverged_application_is_a_violation_and_a_replaying_one_is_not() {
 }
 
 #[test]
+fn quorum_of_applications_without_a_certified_result_is_a_violation() {
+    let mut run = Run::new();
+    let status =
+        ApplicationStatus { state: ApplicationState::Ready, app_height: 17, certified_app_height: 9 };
+    (0..2).for_each(|node| run.add_event(Event::Application { node, status }));
+    run.assert_no_violation();
+    run.add_event(Event::Application { node: 2, status });
+    run.assert_violation("availability", "3 applications have executed app_height 10");
+}
+
+#[test]
 fn chain_that_stops_at_any_level_before_the_end_is_a_violation() {
     for level in Level::ALL {
         let mut run = Run::new();

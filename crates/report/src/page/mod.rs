@@ -5,6 +5,7 @@ mod cost;
 mod failures;
 mod finality;
 mod latency;
+mod limits;
 mod method;
 mod quorum;
 mod run;
@@ -42,6 +43,7 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
         ("The doubling itself", "changes", transitions::render_all_changes(groups)),
         ("Payment latency", "transactions", latency::render_transactions(group)),
         ("What doubling costs", "cost", cost::render_usage(group, &sizes)),
+        ("The peak load", "peak", transitions::render_all_peaks(groups)),
         ("The loss of a region", "region-loss", transitions::render_all_region_losses(groups)),
         ("Which regions can be lost", "quorum", quorum::render_quorum(group, &sizes)),
         ("Failure and cure: the combiner's backlog", "backlog", failures::render_backlog(groups)),

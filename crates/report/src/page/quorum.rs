@@ -7,7 +7,7 @@ use crate::{
     format::{format_count, format_percent},
     group::Group,
     phases::OFFLINE_KINDS,
-    results::Summary,
+    results::{FaultOutcome, Summary},
 };
 
 const MAX_REGION_COUNT: usize = 32;
@@ -43,7 +43,12 @@ pub fn describe_region_loss(run: &Summary) -> String {
 /// Counts the validators that the scenario keeps offline for the whole measured window.
 fn count_offline(run: &Summary) -> usize {
     let faults = run.faults.iter().filter(|fault| !run.is_timed_fault(fault) && fault.end_s.is_none());
-    faults.filter(|fault| OFFLINE_KINDS.contains(&fault.kind.as_str())).map(|fault| fault.target_count).sum()
+    // The targets of an older summary were drawn among the joiners too.
+    let node_count = run.epochs.iter().map(|epoch| epoch.validators).fold(run.validators.max(1), usize::max);
+    let count_targets = |fault: &FaultOutcome| {
+        fault.genesis_target_count.unwrap_or((fault.target_count * run.validators).div_ceil(node_count))
+    };
+    faults.filter(|fault| OFFLINE_KINDS.contains(&fault.kind.as_str())).map(count_targets).sum()
 }
 
 fn describe_margin(remaining_count: usize, threshold: usize) -> String {

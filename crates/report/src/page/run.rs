@@ -137,6 +137,6 @@ fn render_faults(run: &Summary) -> Markup {
     html! {
         (render_table(&["Fault", "Validators", "From", "Until", "Catch-up"], faults))
         (render_table(&["No quorum from", "Until", "Refusals after", "Finality after healing"], outages))
-        (transitions::render_limits(run))
+        (super::limits::render_limits(run))
     }
 }

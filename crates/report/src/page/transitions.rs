@@ -1,4 +1,4 @@
-//! The rounds before, during and after a change of the validator set or the loss of a region.
+//! The runs with a change of the validator set, the loss of a region or a peak load.
 
 use maud::{Markup, html};
 
@@ -8,14 +8,19 @@ use super::{
         render_table, render_wide_chart,
     },
     latency::{build_timeline, get_full_ms, trace_rounds},
+    limits::render_limits,
 };
 use crate::{
     chart::{Series, Stroke},
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, convert_latency},
+    load::{count_failed, count_scheduled, get_transaction_rate},
     phases::{Phase, RegionLoss, list_phases},
     results::Summary,
 };
+
+/// A run with this many transactions a second has a peak load.
+const MIN_PEAK_RATE: f64 = 10_000.0;
 
 /// Renders each run for which `render_run` has content, or else `missing_text`.
 fn render_runs(groups: &[Group], render_run: fn(&Summary) -> Markup, missing_text: &str) -> Markup {
@@ -40,6 +45,40 @@ pub fn render_all_region_losses(groups: &[Group]) -> Markup {
     render_runs(groups, render_region_loss, missing_text)
 }
 
+pub fn render_all_peaks(groups: &[Group]) -> Markup {
+    render_runs(groups, render_peak, "No run had a peak load, as scenarios/peak.toml does.")
+}
+
+/// Returns the id of the section that has the limits of `run`, or else that of the list of runs.
+pub fn find_section_id(run: &Summary) -> &'static str {
+    if !list_phases(run).is_empty() {
+        "changes"
+    } else if RegionLoss::find(run).is_some() {
+        "region-loss"
+    } else if get_transaction_rate(run) >= Some(MIN_PEAK_RATE) {
+        "peak"
+    } else {
+        "runs"
+    }
+}
+
+fn render_peak(run: &Summary) -> Markup {
+    html! {
+        @if find_section_id(run) == "peak" {
+            p.conclusion { (format_count(run.validators)) " validators. " (describe_load(run)) " " (describe_rounds(run)) }
+            p { (describe_transactions(run)) }
+        }
+    }
+}
+
+/// Returns a sentence on the failures of all transactions, or nothing without a load.
+pub fn describe_load(run: &Summary) -> String {
+    let [failed, scheduled] = [count_failed(run), count_scheduled(run)].map(format_count);
+    let rate = get_transaction_rate(run).filter(|_| count_scheduled(run) > 0).map(format_number);
+    rate.map(|rate| format!("{failed} of {scheduled} transactions failed at {rate} a second."))
+        .unwrap_or_default()
+}
+
 /// Returns a sentence on the outcome of the run's changes, or `None` if it has none.
 pub fn describe_changes(run: &Summary) -> Option<String> {
     let phases = list_phases(run);
@@ -47,6 +86,9 @@ pub fn describe_changes(run: &Summary) -> Option<String> {
     let [first_size, last_size] = [first.validators, last.validators].map(format_count);
     let outcome = match (run.pending_change_time_s, &run.epochs[1..]) {
         (Some(_), _) => format!("A change of {last_size} validators had not finished by the end of the run."),
+        (None, _) if last.activation_s.is_none() => {
+            format!("{first_size} validators handed over to {last_size}, of which no block was observed.")
+        }
         (None, [epoch]) => format!(
             "{first_size} validators became {last_size} on the running chain, in {}.",
             format_time(epoch.activation_s, "an unobserved time")
@@ -58,7 +100,12 @@ pub fn describe_changes(run: &Summary) -> Option<String> {
             )
         }
     };
-    Some(format!("{outcome} {} Share width: {}.", describe_rounds(run), run.share_width))
+    let is_covered = run.epochs[1..].iter().all(|epoch| {
+        epoch.approval_time_s >= Some(0.0)
+            && run.round_rows.iter().any(|round| round.height >= Some(epoch.first_height))
+    });
+    let caveat = if is_covered { "" } else { " Those rounds cover only a part of the change." };
+    Some(format!("{outcome} {}{caveat} Share width: {}.", describe_rounds(run), run.share_width))
 }
 
 fn describe_rounds(run: &Summary) -> String {
@@ -97,6 +144,7 @@ pub fn render_region_loss(run: &Summary) -> Markup {
         p.conclusion {
             "Region “" (loss.region) "”, one of " (run.layout.regions.len()) ", was lost with its "
             (format_count(region_size)) " of " (format_count(run.validators)) " validators. " (describe_rounds(run))
+            " " (describe_load(run))
         }
         p {
             "The fault was a " (loss.kind) " at " (format_number(loss.start_s)) " s. The region's clients went on, "
@@ -107,17 +155,12 @@ pub fn render_region_loss(run: &Summary) -> Markup {
     }
 }
 
-pub fn get_transaction_rate(run: &Summary) -> Option<f64> {
-    run.scenario["load"]["transactions_per_second"].as_f64()
-}
-
 fn describe_transactions(run: &Summary) -> String {
     let transactions = &run.transactions;
     let [scheduled, refused, timed_out] =
         [transactions.scheduled, transactions.refused, transactions.timed_out].map(format_count);
-    let Some(rate) = get_transaction_rate(run).filter(|_| transactions.scheduled > 0) else {
-        return String::new();
-    };
+    let single_rate = run.scenario["load"]["transactions_per_second"].as_f64();
+    let Some(rate) = single_rate.filter(|_| transactions.scheduled > 0) else { return String::new() };
     let [p50, p99, _] = format_percentiles(transactions.latency_ms);
     format!(
         "Of {scheduled} transactions, at {} a second, {refused} were refused and {timed_out} timed out. Their \
@@ -144,17 +187,4 @@ fn render_phases(run: &Summary, phases: &[Phase], transition_label: &str) -> Mar
         (render_wide_chart(build_timeline("Each round at level full".into(), series.collect(), &[run])))
         (render_table(&["Phase", "Rounds", "Timeouts", "Missed slots", "p50", "p99", "Slowest"], rows))
     }
-}
-
-pub fn render_limits(run: &Summary) -> Markup {
-    let limits = run.expectations.iter().map(|limit| {
-        let measured = limit.measured.map_or("timeout".into(), format_number);
-        vec![
-            limit.key.clone(),
-            format_number(limit.limit),
-            measured,
-            if limit.is_met { "met" } else { "missed" }.into(),
-        ]
-    });
-    render_table(&["Limit", "Allowed", "Measured", "Result"], limits)
 }

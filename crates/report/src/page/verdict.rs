@@ -5,9 +5,10 @@ use tiercert_types::Level;
 
 use super::{
     components::{format_p99, render_tile},
+    limits::describe_missed_limits,
     quorum::describe_region_loss,
     run_list::describe_runs,
-    transitions::{describe_changes, get_transaction_rate},
+    transitions::{describe_changes, describe_load, find_section_id},
 };
 use crate::{
     Criteria, Failure, Verdict,
@@ -15,6 +16,7 @@ use crate::{
     contention::is_contended,
     format::{format_count, format_latency, format_number, format_range, get_mode_name},
     group::{Group, Point, convert_latency},
+    load::{count_failed, count_scheduled, get_transaction_rate},
     results::Summary,
     verdict::REQUIRED_MODES,
 };
@@ -53,7 +55,13 @@ pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict)
                 dt { "How sure" } dd id="confidence" { (describe_confidence(&points, verdict.criteria.target_p99_ms)) }
             }
             @if let Some(rate) = get_transaction_rate(group.get_first_run()) {
-                dt { "Load" } dd { "The answer is for " (format_number(rate)) " transactions a second." }
+                dt { "Load" } dd {
+                    "The runs offered " (format_number(rate)) " transactions a second."
+                    @for point in &points {
+                        " In " (get_mode_name(point.mode)) " mode, " (format_count(point.compute_sum(count_failed)))
+                        " of " (format_count(point.compute_sum(count_scheduled))) " failed."
+                    }
+                }
             }
             (render_missed_limits(groups))
             dt { "Getting there" } dd { (render_procedure(groups, verdict.criteria)) }
@@ -69,14 +77,11 @@ pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict)
 /// Names the runs that missed a limit of their scenario, which the answer does not depend on.
 fn render_missed_limits(groups: &[Group]) -> Markup {
     let describe_run = |run: &Summary| {
-        let (scheduled, completed) = (run.transactions.scheduled, run.transactions.completed);
-        let load = get_transaction_rate(run).filter(|_| scheduled > 0).map(|rate| {
-            let [failed, scheduled] = [scheduled.saturating_sub(completed), scheduled].map(format_count);
-            format!(", and {failed} of {scheduled} transactions failed at {} a second", format_number(rate))
-        });
-        let slowest = format_latency(convert_latency(run.latency_ms.full.max));
         let mark = if is_contended(run) { " ‡" } else { "" };
-        format!("{}{mark}: the slowest round was {slowest}{}.", run.name, load.unwrap_or_default())
+        html! {
+            a href={ "#" (find_section_id(run)) } { (run.name) (mark) } " missed its limits on " (describe_missed_limits(run)) ". "
+            (describe_load(run))
+        }
     };
     let runs = groups.iter().flat_map(Group::iter_runs);
     let runs = Vec::from_iter(runs.filter(|run| run.expectations.iter().any(|limit| !limit.is_met)));
@@ -96,8 +101,10 @@ fn render_procedure(groups: &[Group], criteria: Criteria) -> Markup {
         let is_doubled = run.epochs.iter().any(|epoch| epoch.validators == criteria.get_doubled_size());
         run.validators == criteria.current_validators && (is_doubled || run.pending_change_time_s.is_some())
     };
-    let get_key =
-        |run: &&Summary| (run.pending_change_time_s.is_some(), convert_latency(run.latency_ms.full.max));
+    let get_key = |run: &&Summary| {
+        let has_halted = run.epochs.iter().any(|epoch| epoch.activation_s.is_none());
+        (has_halted, run.pending_change_time_s.is_some(), convert_latency(run.latency_ms.full.max))
+    };
     let doublings = groups.iter().flat_map(Group::iter_runs).filter(is_doubling);
     let slowest = doublings.reduce(|left, right| if get_key(&right) > get_key(&left) { right } else { left });
     html! {
@@ -121,8 +128,8 @@ fn render_tiles(group: &Group, points: &[&Point]) -> Markup {
     let get_label = |subject, point: &Point| {
         format!("{subject} p99 at {}, {}", format_count(point.validators), get_mode_name(point.mode))
     };
-    let scheduled_count = first.compute_sum(|run| run.transactions.scheduled);
-    let failure_count = scheduled_count.saturating_sub(first.compute_sum(|run| run.transactions.completed));
+    let scheduled_count = first.compute_sum(count_scheduled);
+    let failure_count = first.compute_sum(count_failed);
     let payment_p99 = format_latency(first.find_transaction_ms(|times| times.p99));
     let payment_detail = format!(
         "until its proof; {} of {} failed",
@@ -134,7 +141,7 @@ fn render_tiles(group: &Group, points: &[&Point]) -> Markup {
             @for point in points {
                 (render_tile(&get_label("Finality", point), &format_p99(point, Level::Full), &describe_change(point)))
             }
-            @if scheduled_count > 0 { (render_tile(&get_label("Payment", first), &payment_p99, &payment_detail)) }
+            @if first.runs[0].transactions.scheduled > 0 { (render_tile(&get_label("Payment", first), &payment_p99, &payment_detail)) }
             (render_tile("Network floor", &format_latency(first.runs[0].floor_ms), "finality's delay from distance alone"))
         }
     }

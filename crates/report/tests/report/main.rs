@@ -115,6 +115,7 @@ fn create_bad_share_runs() -> Vec<Summary> {
                 json!([{ "kind": kind, "target": { "fraction": fraction }, "probability": probability }]);
             run.scenario["load"]["transactions_per_second"] = 100.into();
             run.faults = vec![FaultOutcome {
+                genesis_target_count: None,
                 kind: kind.into(),
                 target_count,
                 start_s: None,
@@ -268,10 +269,13 @@ fn percentiles_are_pooled_over_the_repeats_with_timeouts_last() {
     for (timeout_count, expected_answer, expected_p99) in
         [(4, Answer::Yes, json!(500.0)), (5, Answer::No, Value::Null)]
     {
+        let mut run =
+            create_run(1000, Individual, 2, 200, |index| if index < timeout_count { 1e6 } else { 450.0 });
+        run.transactions.completed = run.transactions.scheduled;
         let report = Report::build(&[
             create_steady_run(Batch, 400.0),
             create_run(1000, Individual, 1, 200, |_| 500.0),
-            create_run(1000, Individual, 2, 200, |index| if index < timeout_count { 1e6 } else { 450.0 }),
+            run,
         ]);
         assert_eq!(report.verdict.answer, expected_answer);
         let latency = &report.read_setups()[0]["points"][1]["latency_ms"]["full"];
@@ -373,6 +377,7 @@ fn latencies_that_early_clocks_may_have_shortened_do_not_count() {
     build_pair(-157.0, |_| {}).assert_verdict(Answer::Inconclusive, "wrong clocks");
     for (target_count, expected_answer) in [(666, Answer::Yes), (667, Answer::Inconclusive)] {
         let fault = FaultOutcome {
+            genesis_target_count: None,
             kind: "clock_skew".into(),
             target_count,
             start_s: None,

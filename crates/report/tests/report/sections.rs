@@ -24,6 +24,7 @@ fn first_screen_states_the_confidence_the_build_and_the_payment_time() {
 fn offline_validators_make_every_region_critical() {
     let mut run = create_steady_run(Batch, 400.0);
     run.faults.push(FaultOutcome {
+        genesis_target_count: None,
         kind: "kill".into(),
         target_count: 20,
         start_s: None,
@@ -90,6 +91,7 @@ fn every_fault_that_keeps_a_process_down_for_the_whole_window_counts_as_offline(
     ] {
         let mut run = create_steady_run(Batch, 400.0);
         run.faults.push(FaultOutcome {
+            genesis_target_count: None,
             kind: kind.into(),
             target_count: 20,
             start_s,
@@ -115,6 +117,7 @@ fn fault_counts_as_offline_by_its_planned_start() {
         run.scenario["faults"] = faults.clone();
         let (kind, start_s) = ("kill".into(), Some(start_s));
         run.faults.push(FaultOutcome {
+            genesis_target_count: None,
             kind,
             target_count: 20,
             start_s,

@@ -1,10 +1,13 @@
 //! The sections on a change of the validator set and on the loss of a region.
 
 use serde_json::json;
-use tiercert_report::results::{EpochSummary, Expectation, FaultOutcome, Summary};
+use tiercert_report::{
+    Answer,
+    results::{Batches, EpochSummary, Executions, Expectation, FaultOutcome, Summary},
+};
 use tiercert_types::development::CombineMode::Batch;
 
-use crate::{Report, create_steady_run, rename_run, support::create_run};
+use crate::{Report, build_pair, create_steady_run, rename_run, support::create_run};
 
 /// Returns a run in which 500 validators become 1,000 between 10 and 30 s.
 pub fn create_doubling_run() -> Summary {
@@ -47,6 +50,7 @@ pub fn create_region_loss_run() -> Summary {
         json!([{ "kind": "pause", "target": { "region": "a", "count": null }, "at_s": 15.0 }]);
     let (kind, start_s) = ("pause".into(), Some(15.01));
     run.faults.push(FaultOutcome {
+        genesis_target_count: None,
         kind,
         target_count: 200,
         start_s,
@@ -109,11 +113,69 @@ fn first_screen_names_its_load_and_the_runs_that_missed_a_limit() {
         is_met: false,
     }];
     let report = Report::build(&runs);
-    report.assert_page_contains("The answer is for 1,000 transactions a second.");
     report.assert_page_contains(
-        "Missed limits</dt><dd><div>region-loss: the slowest round was 1,110 ms, and 30 of 90 transactions failed at \
-         25,000 a second.</div></dd>",
+        "The runs offered 1,000 transactions a second. In batch mode, 0 of 300 failed.",
+    );
+    report.assert_page_contains(
+        "#region-loss\">region-loss</a> missed its limits on the slowest round: 1,110 ms, allowed at most 1,000 ms. \
+         30 of 90 transactions failed at 25,000 a second.</div></dd>",
     );
     runs[1].expectations[0].is_met = true;
     assert!(!Report::build(&runs).read_file("report.html").contains("Missed limits"));
+}
+
+#[test]
+fn yes_needs_the_whole_load_to_succeed() {
+    let refuse_singles: fn(&mut Summary) = |run| run.transactions.completed -= 1;
+    let refuse_batches =
+        |run: &mut Summary| run.batches = Some(Batches { scheduled: 5, ..Batches::default() });
+    let fail_results = |run: &mut Summary| {
+        run.executions = Some(Executions { succeeded: 0, failed: 300, latency_ms: Default::default() })
+    };
+    for (change_run, expected_text) in [
+        (refuse_singles, "1 of 300 transactions failed"),
+        (refuse_batches, "5 of 305 transactions failed"),
+        (fail_results, "300 of 300 transactions failed"),
+    ] {
+        build_pair(400.0, change_run).assert_verdict(Answer::Inconclusive, expected_text);
+        build_pair(1100.0, change_run).assert_verdict(Answer::No, "above the target");
+    }
+    build_pair(400.0, |_| {}).assert_verdict(Answer::Yes, "A transaction's p99: ");
+}
+
+#[test]
+fn rounds_of_another_set_size_are_no_evidence() {
+    let shrink_set = |run: &mut Summary| {
+        run.epochs = create_doubling_run().epochs;
+        [run.epochs[0].validators, run.epochs[1].validators] = [1000, 4];
+    };
+    build_pair(400.0, shrink_set).assert_verdict(Answer::Inconclusive, "another number of validators");
+}
+
+#[test]
+fn handover_without_a_block_of_the_new_set_is_no_success() {
+    let mut runs = [create_steady_run(Batch, 400.0), create_doubling_run()];
+    (runs[1].epochs[1].activation_s, runs[1].epochs[1].first_height) = (None, 200);
+    let report = Report::build(&runs);
+    report.assert_page_contains("500 validators handed over to 1,000, of which no block was observed.");
+    report.assert_page_contains("Those rounds cover only a part of the change.");
+}
+
+#[test]
+fn offline_followers_do_not_count_against_a_quorum() {
+    let mut run = create_region_loss_run();
+    (run.faults[0].start_s, run.faults[0].genesis_target_count) = (None, Some(0));
+    Report::build(&[run])
+        .assert_page_contains("survives the loss of any one region, with all other validators online");
+}
+
+#[test]
+fn peak_load_has_a_section_with_its_limits() {
+    let mut run = create_steady_run(Batch, 400.0);
+    run.scenario["load"]["batches"] = json!({ "transactions_per_second": 24_000 });
+    let key = "min_completed_transaction_fraction".into();
+    run.expectations = vec![Expectation { key, limit: 1.0, measured: Some(0.99999), is_met: false }];
+    let report = Report::build(&[run]);
+    report.assert_page_contains("#peak\">synthetic</a> missed its limits");
+    report.assert_page_contains("<td>at least 100%</td><td>99.999%</td><td>missed");
 }
