@@ -25,9 +25,10 @@ pub(super) fn is_level_bounded(scenario: &Scenario, level: Level) -> bool {
 /// Returns how long a ready validator may lack a certificate at `level` that a client has, as `docs/promises.md`
 /// defines it: by default 3 s at level preliminary, and 4.2 s at the others.
 pub(super) fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
-    if !is_level_bounded(scenario, level) {
-        return i64::MAX;
-    }
+    if is_level_bounded(scenario, level) { compute_bound_us(scenario, level) } else { i64::MAX }
+}
+
+fn compute_bound_us(scenario: &Scenario, level: Level) -> i64 {
     let delays_ms = 8.0 * scenario.parameters.max_delay_ms as f64;
     let grace_ms = scenario.block_interval_ms.max(500) as f64 + (delays_ms + 1300.0).max(2500.0);
     convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
@@ -36,9 +37,10 @@ pub(super) fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
 /// Returns that limit for `node` at `time_us`. One that is or has just been a follower has that of level saved.
 pub(super) fn get_node_limit_us(recording: &Recording, node: u32, level: Level, time_us: i64) -> i64 {
     let scenario = &recording.plan.scenario;
-    let follower_limit_us = get_staleness_limit_us(scenario, Level::Saved);
+    let follower_limit_us = compute_bound_us(scenario, Level::Saved);
     let is_member = recording.is_member_during(node, &(time_us.saturating_sub(follower_limit_us)..time_us));
-    if is_member { get_staleness_limit_us(scenario, level) } else { follower_limit_us }
+    let limit_us = get_staleness_limit_us(scenario, level);
+    if is_member { limit_us } else { limit_us.max(follower_limit_us) }
 }
 
 /// For each level and height, when the first observer saw it.

@@ -36,6 +36,7 @@ use tiercert_report::results::Violation;
 
 use self::violations::Violations;
 use crate::recording::Recording;
+pub(crate) use acceptances::compute_acceptance_lifetime_us;
 pub(crate) use availability::describe_crash;
 pub(crate) use disks::SavedDisks;
 
@@ -86,5 +87,6 @@ pub fn list_unverified_promises(recording: &Recording) -> Vec<Violation> {
         .chain(refusals::iter_unverified_partitions(recording))
         .chain(clocks::find_unverified_times(recording))
         .chain(chain::find_unverified_slot_time(recording))
+        .chain(acceptances::find_unverified_acceptances(recording))
         .collect()
 }

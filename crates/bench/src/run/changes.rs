@@ -114,12 +114,13 @@ impl Operator {
         let members = &self.context.plan.rosters.members[current.epoch.0 as usize];
         let (mut directories, mut keys) = (Vec::new(), Vec::new());
         for local in members.iter().filter_map(|node| self.layout.validators.get(node)) {
-            keys.push(
-                NodeKeys::read(&NodeConfig::read(&local.config)?)?
-                    .and_then(|keys| keys.secrets)
-                    .context("a validator has no keys")?,
-            );
-            directories.push(local.data_dir.clone());
+            // A host that rejoins after the change may have a leaver, which has erased its keys.
+            if let Some(secrets) =
+                NodeKeys::read(&NodeConfig::read(&local.config)?)?.and_then(|keys| keys.secrets)
+            {
+                keys.push(secrets);
+                directories.push(local.data_dir.clone());
+            }
         }
         let secrets = Vec::from_iter(keys.iter().map(|keys| &keys.vote_secret));
         let approvals = ApprovedChange::sign_with_each(change, &self.layout.genesis, current, &secrets)?;
@@ -131,6 +132,10 @@ impl Operator {
         let is_in_epoch = |served: Served<Finality>| served.value.header.get_epoch() >= epoch;
         let mut logged_step = None;
         while !self.client.get_latest_finality(Level::Saved).await.is_ok_and(is_in_epoch) {
+            // The old set has ended even if the new one never signs a block.
+            if self.client.get_epoch_info(epoch).await.is_ok() {
+                self.context.record_epochs(&self.client);
+            }
             if self.context.host == 0
                 && let Ok(status) = self.client.get_endpoints().get_change_status::<CeremonyStatus>().await
                 && let Some(change) = status.value.change

@@ -27,14 +27,19 @@ pub(super) fn empty_directory(path: &Path) -> io::Result<()> {
 
 /// Copies the files of a running validator, as a backup tool would. One that is renamed meanwhile is left out.
 pub(super) fn create_backup(local: &LocalNode, fault: usize) -> io::Result<()> {
-    let destination = get_backup_path(local, fault);
-    fs::create_dir_all(&destination)?;
-    fs::read_dir(&local.data_dir)?.try_for_each(|entry| {
+    copy_directory(&local.data_dir, &get_backup_path(local, fault))
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
         let entry = entry?;
-        match fs::copy(entry.path(), destination.join(entry.file_name())) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        let result = entry.file_type().and_then(|file_type| match file_type.is_dir() {
+            true => copy_directory(&source, &destination),
+            false => fs::copy(source, destination).map(drop),
+        });
+        result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
     })
 }
 

@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::context::{Context, start_runtime};
+use crate::check::compute_acceptance_lifetime_us;
 use crate::history::{
     Acceptance, Answer, Event, FinalTransaction, Probe, Request, TIMEOUT_REASON, UNREACHABLE_REASON,
 };
@@ -173,11 +174,12 @@ impl Endpoint {
 
     /// A sender resubmits after a failure, which would hide a loss. The audit looks for these transactions instead.
     async fn probe_acceptances(self: Arc<Self>, interval: Duration) {
+        let lifetime_us = compute_acceptance_lifetime_us(&self.context.plan.scenario);
         sleep(interval.mul_f64(rand::random())).await;
         loop {
             let sent_us = self.context.get_time_us();
             let acceptance = Acceptance { validator: self.validator, sent_us, token: rand::random() };
-            let expires_at_ms = (self.context.origin_us + sent_us + Acceptance::LIFETIME_US) as u64 / 1000;
+            let expires_at_ms = (self.context.origin_us + sent_us + lifetime_us) as u64 / 1000;
             let transaction = Transaction { payload: acceptance.build_payload().into(), expires_at_ms };
             let request = self.client.post(self.get_url("transactions")).json(&transaction);
             if let Ok(Ok(_)) = timeout(REQUEST_TIMEOUT, send_request(request)).await {

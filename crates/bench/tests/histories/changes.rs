@@ -34,8 +34,10 @@ fn create_run() -> Run {
     let overrides = ["followers=1", "changes=[{ at_s = 1, validators = 4, replace = 2 }]"];
     let mut run = Run::with_joiners(&epochs, joiner_keys, &overrides);
     run.add_event(Event::Approvals { epoch: Epoch(1), time_us: 1_000_000 });
-    let block_hash = run.get_observation(Level::Full, LAST_HEIGHT).finality.block_hash;
-    run.add_event(Event::StoredBlock(LAST_HEIGHT, block_hash));
+    for height in 1..=LAST_HEIGHT {
+        let block_hash = run.get_observation(Level::Full, height).finality.block_hash;
+        run.add_event(Event::StoredBlock(height, block_hash));
+    }
     (JOINER..=FOLLOWER).for_each(|node| run.shorten_disk(node, LAST_HEIGHT));
     run
 }
@@ -199,4 +201,18 @@ fn a_transaction_with_proofs_in_two_epochs_is_a_violation() {
     let mut run = create_run();
     run.add_event(Event::Duplicate(0, tiercert_bench::history::Outcome::Proven(5000, 5, 0)));
     run.assert_violation("transactions", "has proofs for (height, index) [(1, 0), (5, 0)]");
+}
+
+#[test]
+fn acceptance_in_blocks_that_no_audit_has_read_is_unverified() {
+    let mut run = create_run();
+    run.add_event(Event::Accepted(Acceptance { validator: MEMBER, sent_us: 1_600_000, token: 7 }));
+    run.history.events.retain(|event| !matches!(event, Event::StoredBlock(..8, _)));
+    let summary = run.summarize();
+    assert_eq!(summary.violations, []);
+    assert!(
+        summary.unverified[0].message.contains("no audit has read the blocks"),
+        "{:?}",
+        summary.unverified
+    );
 }

@@ -129,3 +129,14 @@ fn follower_must_refuse_4200_ms_into_an_outage_and_may_serve_during_a_partition(
     run.add_request(13_200_001, Request::Submission, Answer::Served).validator = 4;
     run.assert_violation("P5", "4 accepted a submission at 13.200 s");
 }
+
+#[test]
+fn follower_has_the_same_limit_in_serial_mode() {
+    let mut run = Run::new();
+    run.override_scenario(&["followers=1", "combine.mode=serial"]);
+    run.lose_quorum(9_000_000);
+    run.add_request(13_200_000, Request::Submission, Answer::Served).validator = 4;
+    run.assert_no_violation();
+    run.add_request(13_200_001, Request::Submission, Answer::Served).validator = 4;
+    run.assert_violation("P5", "4 accepted a submission at 13.200 s");
+}

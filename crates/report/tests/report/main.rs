@@ -480,11 +480,14 @@ fn a_report_with_every_section_is_written_for_the_browser_test() {
     distributed[1].hosts[3].steal_fraction = Some(0.432);
     distributed[1].resources.host_saturated = true;
     let renamed = rename_run(create_steady_run(Serial, 20_000.0), MARKUP_NAME);
+    let mut peak = rename_run(create_run(1000, Batch, 1, 80, |_| 520.0), "peak");
+    peak.scenario["load"]["transactions_per_second"] = 25_000.into();
     write_runs(
         directory.as_ref(),
         &[
             vec![
                 renamed,
+                peak,
                 create_run(25, Batch, 1, 16, |_| 340.0),
                 create_doubling_run(),
                 create_region_loss_run(),
