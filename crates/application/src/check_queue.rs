@@ -154,7 +154,9 @@ impl CheckQueue {
             'turn: for request in client.into_iter().flat_map(|client| &mut client.requests) {
                 for submission in &request.unchecked {
                     let id = submission.id;
-                    let is_new = !self.mempool.contains(&id) && !request.executed_ids.contains(&id);
+                    let is_new = !self.mempool.contains(&id)
+                        && !request.executed_ids.contains(&id)
+                        && !request.gas_errors.contains_key(&id);
                     if checks.len() == max_length
                         || (is_new && !self.mempool.has_room(client_id, own_usage, all_usage))
                     {
@@ -200,17 +202,21 @@ impl CheckQueue {
         let Check { client: client_id, request_number, submission, .. } = check;
         let (id, mut client) = (submission.id, self.clients.get_mut(&client_id));
         // A refusal or a pause may have cancelled the check.
-        let request = client.as_mut().and_then(|client| client.find_request(request_number));
+        let mut request = client.as_mut().and_then(|client| client.find_request(request_number));
+        if let Some(Err(error @ CheckError::TooMuchGas { .. })) = &verdict {
+            self.mempool.record_withdrawal();
+            request.iter_mut().for_each(|request| _ = request.gas_errors.insert(id, error.clone()));
+        }
         let request = request.filter(|request| request.checking_count > 0);
         if let Some(Ok(gas_wanted)) = verdict {
             self.mempool.insert_entry(Submission { gas_wanted, ..submission }, client_id, request.is_some());
         }
-        if let Some(Err(CheckError::TooMuchGas { .. })) = verdict {
-            self.mempool.record_withdrawal();
-        }
         let Some(request) = request else { return };
         match verdict {
             None if request.executed_ids.contains(&id) => drop(request.finish_check(Ok(Outcome::Accepted))),
+            None if let Some(error) = request.gas_errors.get(&id).cloned() => {
+                drop(request.finish_check(Err(error)))
+            }
             None | Some(Ok(_)) => request.accept_check(&mut self.mempool),
             // Rule 6.
             Some(Err(CheckError::Rejected { .. })) if !self.mempool.has_reached(request.required_state) => {

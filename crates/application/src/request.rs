@@ -1,7 +1,7 @@
 //! One client request on its way through CheckTx and the pool.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     time::Instant,
 };
 
@@ -40,6 +40,8 @@ pub(crate) struct Request {
     pub checking_count: usize,
     /// Those of `unchecked` that have been executed since the arrival.
     pub executed_ids: HashSet<Hash, IdHasher>,
+    /// Those whose cancelled check showed too much gas. Another check would pause the client again.
+    pub gas_errors: HashMap<Hash, CheckError, IdHasher>,
     /// Each with its index in `results`.
     checked: Vec<(usize, Submission)>,
     forwarded: Vec<(usize, Hash)>,
@@ -70,6 +72,7 @@ impl Request {
             unchecked: submissions.into(),
             checking_count: 0,
             executed_ids: HashSet::default(),
+            gas_errors: HashMap::default(),
             checked: Vec::new(),
             forwarded: Vec::new(),
             refusal: None,

@@ -52,6 +52,8 @@ pub struct Process {
     pub committed: State,
     /// The duration of each CheckTx.
     pub check_delay: std::time::Duration,
+    /// These want 1,000 gas, and the others the value of the counter.
+    pub expensive_payloads: Vec<&'static str>,
     uncommitted: Option<State>,
     check_counter: u64,
     unflushed_check_count: usize,
@@ -124,9 +126,11 @@ impl Process {
                 thread::sleep(self.check_delay);
                 let is_free = request.tx.starts_with(b"free");
                 let code = if is_free { 0 } else { apply_transaction(&mut self.check_counter, &request.tx) };
+                let is_expensive =
+                    self.expensive_payloads.iter().any(|payload| request.tx == payload.as_bytes());
                 Response::CheckTx(ResponseCheckTx {
                     code,
-                    gas_wanted: self.check_counter as i64,
+                    gas_wanted: if is_expensive { 1000 } else { self.check_counter as i64 },
                     log: "log".into(),
                     codespace: "mock".into(),
                     ..Default::default()

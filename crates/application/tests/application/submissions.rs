@@ -126,8 +126,9 @@ fn nonce_of_a_refused_transaction_is_not_reported_as_used() {
 
 #[test]
 fn successor_of_a_transaction_with_too_much_gas_is_checked_without_it() {
-    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "1"}}}"#;
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
     let (node, mock) = start_node_with(genesis, |_, _| {});
+    mock.process.lock().expensive_payloads = vec!["1"];
     let request = start_request(&node, 0, &["0", "1", "2"]);
     mock.wait_for_call("New 2");
     store_block(&node, &[]);
@@ -137,6 +138,21 @@ fn successor_of_a_transaction_with_too_much_gas_is_checked_without_it() {
         [Ok(Accepted), Err(CheckError::TooMuchGas { .. }), Err(CheckError::Rejected { .. })]
     );
     assert!(is_expected, "{results:?}");
+}
+
+#[test]
+fn transactions_with_too_much_gas_in_one_batch_of_checks_share_one_pause() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
+    let (node, mock) = start_node_with(genesis, |_, _| {});
+    mock.process.lock().expensive_payloads = vec!["1", "2", "3", "4"];
+    let request = start_request(&node, 0, &["0", "1", "2", "3", "4"]);
+    mock.wait_for_call("New 4");
+    store_block(&node, &[]);
+    let results = wait_for_results(request);
+    assert!(
+        results[1..].iter().all(|result| matches!(result, Err(CheckError::TooMuchGas { .. }))),
+        "{results:?}"
+    );
 }
 
 #[test]

@@ -177,5 +177,5 @@ fn peak_load_has_a_section_with_its_limits() {
     run.expectations = vec![Expectation { key, limit: 1.0, measured: Some(0.99999), is_met: false }];
     let report = Report::build(&[run]);
     report.assert_page_contains("#peak\">synthetic</a> missed its limits");
-    report.assert_page_contains("<td>at least 100%</td><td>99.999%</td><td>missed");
+    report.assert_page_contains("<td>at least 100%</td><td>99.999%</td><td class=\"alert\">missed");
 }
