@@ -15,8 +15,9 @@ const BATCH_FLAG: u32 = 1 << 31;
 /// A message of at least this size takes the receive buffer with it. A smaller one does so only if it fills most of
 /// the buffer, so that a caller who retains it does not retain a much larger one.
 const MIN_MOVED_BYTES: usize = 4 * MAX_READ_BYTES;
-/// The plaintext of one write, which is also the most that a blocked connection holds encrypted.
-pub const BATCH_BYTES: usize = 64 << 10;
+/// The plaintext of one write, which is also the most that a blocked connection holds encrypted. With the overhead
+/// of its records it fits one socket buffer of the kernel. At 64 KiB, each write would send a second one of about 100 bytes.
+pub const BATCH_BYTES: usize = 63 << 10;
 /// The size of a read, unless the current frame needs more.
 const MIN_READ_BYTES: usize = 16 << 10;
 pub const MAX_READ_BYTES: usize = 128 << 10;
