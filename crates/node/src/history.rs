@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
-use tiercert_protocol::{Envelope, MAX_ANSWER_BYTES, Message};
+use tiercert_protocol::{Envelope, MAX_ANSWER_BYTES};
 use tiercert_storage::{Error, Reader};
 use tiercert_types::{Epoch, EpochStart, Genesis, Height, PeerId, TransactionIndex};
 use tokio::sync::mpsc;
@@ -122,8 +122,8 @@ fn send_blocks(reader: &Reader, request: &Request, completions: &mpsc::Sender<Co
     let mut sent_bytes = 0;
     for height in request.from_height.iter_through(Height::MAX).take(request.block_count as usize) {
         let Ok(Some(encoded)) = reader.read_final_encoded(height) else { break };
-        let Ok(bytes) = Message::encode_stored(&encoded) else { break };
-        let (Request { recipient, epoch, .. }, bytes) = (*request, Envelope::encode(request.epoch, &bytes));
+        let Request { recipient, epoch, .. } = *request;
+        let Ok(bytes) = Envelope::encode_stored(epoch, &encoded) else { break };
         completions.blocking_send(Completion::FinalBlock { recipient, epoch, bytes }).ok()?;
         sent_bytes += encoded.len();
         if sent_bytes >= MAX_ANSWER_BYTES {

@@ -643,9 +643,13 @@ impl Message {
 
     /// Turns an encoded [`FinalBlock`] into an encoded [`Message::Final`], without decoding its body.
     pub fn encode_stored(final_block: &[u8]) -> io::Result<Bytes> {
+        Self::encode_stored_after(&[], final_block)
+    }
+
+    pub(crate) fn encode_stored_after(prefix: &[u8], final_block: &[u8]) -> io::Result<Bytes> {
         let header = Header::deserialize(&mut &final_block[..])?;
         let block_id = BlockId { height: header.get_height(), block_hash: header.compute_hash() };
-        Ok([&[Self::FINAL_TAG], final_block, &encode(&block_id)].concat().into())
+        Ok([prefix, &[Self::FINAL_TAG], final_block, &encode(&block_id)].concat().into())
     }
 }
 

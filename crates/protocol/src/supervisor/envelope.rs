@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use tiercert_types::Epoch;
 
-/// `epoch` in little-endian form, and then an encoded [`Message`](crate::Message).
+use crate::Message;
+
+/// `epoch` in little-endian form, and then an encoded [`Message`].
 pub struct Envelope {
     pub epoch: Epoch,
     pub payload: Bytes,
@@ -14,6 +16,11 @@ impl Envelope {
 
     pub fn encode(epoch: Epoch, payload: &[u8]) -> Bytes {
         [&epoch.0.to_le_bytes(), payload].concat().into()
+    }
+
+    /// Encodes the result of [`Message::encode_stored`], with one copy of the block.
+    pub fn encode_stored(epoch: Epoch, final_block: &[u8]) -> std::io::Result<Bytes> {
+        Message::encode_stored_after(&epoch.0.to_le_bytes(), final_block)
     }
 
     pub fn decode(bytes: &Bytes) -> Option<Self> {
