@@ -393,7 +393,7 @@ impl Validator {
 
     /// Returns a buffer that the body of a later block will probably share. The driver may write it to the log ahead.
     pub fn take_completed_batch(&mut self) -> Option<Bytes> {
-        self.transactions.lanes.take_completed_batch()
+        self.transactions.lanes.take_completed_batch(&self.proposals, &self.chain)
     }
 
     fn check_admission(&self) -> Result<(), Refusal> {

@@ -75,9 +75,9 @@ impl EntryList {
         Self { bytes, offsets, leaves: compute_leaves(&ids), ids, expiries_ms }
     }
 
-    /// The buffer that a block of these entries shares, if it takes nearly all of them.
-    pub fn get_buffer(&self) -> &Bytes {
-        &self.bytes
+    /// Returns the memory that a block shares if it takes the entries from `first_index` on.
+    pub fn slice_buffer(&self, first_index: usize) -> Bytes {
+        self.bytes.slice(self.offsets[first_index] as usize..)
     }
 
     pub fn get_ids(&self) -> &[Hash] {

@@ -13,6 +13,7 @@ mod sources;
 mod transactions;
 mod tree;
 mod upload;
+mod written_ahead;
 
 pub use self::{
     pool::{Entry, Pool},

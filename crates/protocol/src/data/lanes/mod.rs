@@ -38,7 +38,7 @@ mod stream;
 mod sync_rate;
 mod window;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tiercert_consensus::is_includable;
@@ -62,12 +62,13 @@ use super::{
     pool::Pool,
     proposals::{Arrival, Proposals},
     sources::{is_source, iter_sources, list_relay_peers},
+    written_ahead::CompletedBatches,
 };
 use crate::{
     chain::Chain,
     execution::Work,
     keys::{Signer, Verifier},
-    message::{BatchId, Cut},
+    message::Cut,
     overlay::{context::Context, outbox::Outbox},
 };
 
@@ -80,8 +81,6 @@ const MAX_INLINE_BYTES: usize = 512 << 10;
 /// show only a lower bound of the rate. So this binds only on slow links, and `system_data::pacing` on the others.
 const SYSTEM_BODY_COUNT: usize = 5;
 const SYSTEM_SPREAD_US: u64 = 100_000;
-/// The most batches that wait for [`Lanes::take_completed_batch`], which a driver need not call.
-const MAX_COMPLETED_COUNT: usize = 64;
 
 pub struct Lanes {
     pub intake: Intake,
@@ -94,7 +93,7 @@ pub struct Lanes {
     acknowledger: Acknowledger,
     inbox: Inbox,
     cuts: Cuts,
-    completed_ids: VecDeque<BatchId>,
+    completed: CompletedBatches,
     /// The size of a body whose stripes reach this validator nearly at once.
     prompt_body_bytes: usize,
     polled_view: View,
@@ -118,7 +117,7 @@ impl Lanes {
             acknowledger: Acknowledger::default(),
             inbox: Inbox::default(),
             cuts: Cuts::default(),
-            completed_ids: VecDeque::new(),
+            completed: CompletedBatches::default(),
             backlog: Backlog::default(),
             prompt_body_bytes: INITIAL_INLINE_BYTES,
             polled_view: View::ZERO,
@@ -151,8 +150,7 @@ impl Lanes {
         named_ids.extend(&self.store.reserved_ids);
         let completed_ids = self.store.poll_batches(&named_ids, chain, context, outbox);
         if !chain.get_windows().is_lagging() {
-            self.completed_ids.extend(&completed_ids);
-            self.completed_ids.truncate(MAX_COMPLETED_COUNT);
+            self.completed.insert_batches(&completed_ids);
         }
         for batch in completed_ids.into_iter().filter_map(|id| self.store.get_batch(id)) {
             proposals.record_spread(&batch.assembly, context);
@@ -172,9 +170,12 @@ impl Lanes {
     }
 
     /// Returns the buffer of each complete batch once.
-    pub fn take_completed_batch(&mut self) -> Option<Bytes> {
-        let mut ids = std::iter::from_fn(|| self.completed_ids.pop_front());
-        ids.find_map(|id| Some(self.store.get_batch(id)?.payload.as_ref()?.entries.get_buffer().clone()))
+    pub fn take_completed_batch(&mut self, proposals: &Proposals, chain: &Chain) -> Option<Bytes> {
+        let list_blocks = || {
+            proposals.iter_blocks(chain.get_view()).chain([&chain.get_latest().block]).map(|block| &**block)
+        };
+        self.completed
+            .take_buffer(|id| Some(&self.store.get_batch(id)?.payload.as_ref()?.entries), list_blocks)
     }
 
     fn get_max_inline_bytes(&self, context: &Context) -> usize {
