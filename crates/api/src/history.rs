@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use tiercert_types::{Block, Epoch, EpochProof, Finality, Hash, Height, Level, merkle};
+use tiercert_types::{Epoch, EpochProof, Finality, Hash, Height, Level, merkle};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -105,10 +105,12 @@ impl History {
 
     /// Returns the index and the audit path of `id` in the block at `height`.
     pub async fn get_audit_path(&self, height: Height, id: &Hash) -> Result<(u32, Vec<Hash>)> {
-        let block = self.ledger.get_recent_block(height);
-        let path = match block.filter(|block| self.admit_direct_path(block)) {
-            Some(block) => block.find_audit_path(id),
-            None => {
+        let path = match (self.ledger.get_recent_block(height), self.ledger.recent_ids.find_ids(height)) {
+            (Some(block), _) if self.admit_direct_path(height, &block.transaction_ids) => {
+                block.find_audit_path(id)
+            }
+            (None, Some(ids)) if self.admit_direct_path(height, ids.get_ids()) => ids.find_audit_path(id),
+            _ => {
                 let cell = self.get_tree_cell(height);
                 let tree = cell.get_or_try_init(|| self.build_tree(height)).await?;
                 self.evict_large_trees();
@@ -120,14 +122,13 @@ impl History {
         })
     }
 
-    fn admit_direct_path(&self, block: &Block) -> bool {
-        let (height, (newest_height, request_count)) =
-            (block.header.get_height(), &mut *self.direct_paths.lock());
+    fn admit_direct_path(&self, height: Height, ids: &[Hash]) -> bool {
+        let (newest_height, request_count) = &mut *self.direct_paths.lock();
         if height > *newest_height {
             (*newest_height, *request_count) = (height, 0);
         }
         *request_count += 1;
-        *request_count <= MAX_DIRECT_PATH_COUNT && block.transaction_ids.len() <= MAX_SCANNED_LEAF_COUNT
+        *request_count <= MAX_DIRECT_PATH_COUNT && ids.len() <= MAX_SCANNED_LEAF_COUNT
     }
 
     fn get_tree_cell(&self, height: Height) -> Arc<OnceCell<ProofTree>> {
@@ -157,6 +158,9 @@ impl History {
                 Ok(ProofTree::new(&block.transaction_ids))
             }
             Some(block) => self.tree_jobs.run_job(move || Ok(ProofTree::new(&block.transaction_ids))).await,
+            None if let Some(ids) = self.ledger.recent_ids.find_ids(height) => {
+                self.tree_jobs.run_job(move || Ok(ProofTree::new(ids.get_ids()))).await
+            }
             None => {
                 let (_reservation, ledger) = (self.queued_reads.reserve(1)?, self.ledger.clone());
                 let job = move || Ok(ProofTree::new(&ledger.load_block(height)?.transaction_ids));

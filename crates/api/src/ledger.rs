@@ -34,6 +34,7 @@ use crate::{
     json::append_json,
     latencies::Latencies,
     progress::Progress,
+    recent_ids::RecentIds,
     retention::{CeremonyStore, PruningLimit},
     steady_clock::SteadyInstant,
 };
@@ -145,6 +146,7 @@ pub struct Ledger {
     published: [Notify; 3],
     pub(crate) clock: Clock,
     pub(crate) latencies: Latencies,
+    pub(crate) recent_ids: RecentIds,
     transaction_index: Arc<RwLock<TransactionIndex>>,
     chain: Mutex<Chain>,
     /// Its thread reads from this ledger, so a strong reference would keep both alive.
@@ -179,6 +181,7 @@ impl Ledger {
             published: Default::default(),
             latencies: Latencies::new(&clock),
             clock,
+            recent_ids: RecentIds::default(),
             transaction_index,
             application: OnceLock::new(),
             change_status: Mutex::default(),
@@ -442,9 +445,10 @@ impl Ledger {
         let stored_height = tip_height.min(chain.get_height(Level::Full));
         let unstored_count = chain.get_height(Level::Preliminary).distance_from(stored_height);
         keep_newest(&mut chain.finalities, unstored_count + RECENT_FINALITY_COUNT);
-        keep_newest(&mut chain.blocks, unstored_count + RECENT_BLOCK_COUNT);
+        let evicted_blocks = keep_newest(&mut chain.blocks, unstored_count + RECENT_BLOCK_COUNT);
         drop(chain);
         self.notify_listeners(level);
+        evicted_blocks.iter().for_each(|block| self.recent_ids.insert_block(block));
     }
 
     fn has_listeners(&self, level: Level) -> bool {
@@ -591,6 +595,7 @@ pub(crate) fn require_stored<T>(height: Height, result: tiercert_storage::Result
     })
 }
 
-fn keep_newest<T>(queue: &mut VecDeque<T>, count: u64) {
-    queue.drain(..queue.len().saturating_sub(count as usize));
+/// Returns the removed items.
+fn keep_newest<T>(queue: &mut VecDeque<T>, count: u64) -> Vec<T> {
+    queue.drain(..queue.len().saturating_sub(count as usize)).collect()
 }

@@ -30,6 +30,7 @@ mod metrics;
 mod nonces;
 mod open_submissions;
 mod progress;
+mod recent_ids;
 mod replay;
 mod replication;
 mod replication_frames;

@@ -295,8 +295,11 @@ impl Reader {
 
     /// As [`Self::read_final`], but it records nothing, and returns an I/O error as such.
     pub(crate) fn decode_final(&self, height: Height) -> Result<Option<FinalBlock>> {
-        let Some(bytes) = self.assemble_final(height)? else { return Ok(None) };
-        borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Damaged { height })
+        let Some(FinalPayload { header, block, preliminary, full }) = self.read_final_payload(height)? else {
+            return Ok(None);
+        };
+        let block = self.read_block(block)?.filter(|block| block.header == header);
+        Ok(Some(FinalBlock { block: block.ok_or(Error::Damaged { height })?, preliminary, full }))
     }
 
     fn assemble_final(&self, height: Height) -> Result<Option<Vec<u8>>> {
@@ -355,7 +358,10 @@ impl Reader {
     }
 
     pub(crate) fn read_block(&self, extent: Extent) -> Result<Option<Arc<Block>>> {
-        Ok(self.read_encoded_block(extent)?.and_then(|bytes| borsh::from_slice(&bytes).ok()))
+        Ok(self
+            .read_encoded_block(extent)?
+            .and_then(|bytes| Block::decode_shared(&bytes.into()))
+            .map(Arc::new))
     }
 
     fn find_segment(&self, segment: u32) -> Result<Option<Arc<NamedFile>>> {

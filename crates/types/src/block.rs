@@ -96,6 +96,23 @@ pub struct Block {
     entries_length: usize,
 }
 
+/// What the audit paths of a block need, without its body: 36 bytes for each transaction.
+pub struct BlockIds {
+    ids: Vec<Hash>,
+    upper_tree: UpperTree,
+}
+
+impl BlockIds {
+    pub fn get_ids(&self) -> &[Hash] {
+        &self.ids
+    }
+
+    /// As [`Block::find_audit_path`].
+    pub fn find_audit_path(&self, id: &Hash) -> Option<(u32, Vec<Hash>)> {
+        self.upper_tree.find_path(&self.ids, id)
+    }
+}
+
 /// Precedes the system data of a body. No transaction can have this header, so the entries end before it.
 const SYSTEM_DATA_MARKER: [u8; 12] = [0xff; 12];
 
@@ -105,15 +122,20 @@ fn encode_body<'a>(transactions: impl Iterator<Item = &'a Transaction> + Clone) 
     body.into()
 }
 
-/// A body shares a buffer of which it takes this percentage, so that its length also bounds the memory that it retains.
-const MIN_SHARED_PERCENT: usize = 90;
+/// The unused parts of the buffers that a body shares have at most this fraction of its length, which therefore also bounds the
+/// memory that it retains.
+const UNUSED_BYTES_DIVISOR: usize = 4;
 
 /// Concatenates `runs` and `system_data`.
 fn join_runs(runs: &[EntryRun], system_data: &[u8]) -> BlockBody {
     let mut body = BlockBody::default();
+    let mut spare_bytes = runs.iter().map(|run| run.bytes.len()).sum::<usize>() / UNUSED_BYTES_DIVISOR;
     for group in runs.chunk_by(|first, second| std::ptr::eq(first.buffer, second.buffer)) {
         let (buffer, slices) = (group[0].buffer, group.iter().map(|run| run.bytes));
-        if 100 * slices.clone().map(<[u8]>::len).sum::<usize>() >= MIN_SHARED_PERCENT * buffer.len() {
+        let used_bytes: usize = slices.clone().map(<[u8]>::len).sum();
+        let unused_bytes = buffer.len().saturating_sub(used_bytes);
+        if unused_bytes <= used_bytes.min(spare_bytes) {
+            spare_bytes -= unused_bytes;
             slices.for_each(|slice| body.push_part(buffer.slice_ref(slice)));
         } else {
             body.push_part(Vec::from_iter(slices).concat().into());
@@ -290,10 +312,22 @@ impl Block {
         Entries::default().build_block(header, metadata, body)
     }
 
+    /// As the borsh decoding, but the body shares the memory of `encoded`.
+    pub fn decode_shared(encoded: &Bytes) -> Option<Self> {
+        let mut body = &encoded[..];
+        let (header, metadata, length): (Header, Bytes, u32) =
+            BorshDeserialize::deserialize(&mut body).ok()?;
+        (body.len() == length as usize).then_some(())?;
+        Self::from_parts(header, metadata, encoded.slice_ref(body)).ok()
+    }
+
     /// Returns the index and the audit path of `id`, with one scan of the ids and 31 hashes.
     pub fn find_audit_path(&self, id: &Hash) -> Option<(u32, Vec<Hash>)> {
-        let index = self.transaction_ids.iter().position(|other| other == id)?;
-        Some((index as u32, self.compute_audit_path(index)))
+        self.upper_tree.find_path(&self.transaction_ids, id)
+    }
+
+    pub fn copy_ids(&self) -> BlockIds {
+        BlockIds { ids: self.transaction_ids.clone(), upper_tree: self.upper_tree.clone() }
     }
 
     /// Returns the audit path of the transaction at `index`, with 31 hashes.
@@ -432,7 +466,7 @@ mod tests {
             (0..100).map(|expires_at_ms| Transaction { payload: vec![7; 88].into(), expires_at_ms }),
         );
         let encoded = Block::encode_transactions(&transactions);
-        for (prefix_length, end, is_shared) in [(0, 91, true), (0, 90, false), (5000, 100, false)] {
+        for (prefix_length, end, is_shared) in [(0, 81, true), (0, 80, false), (5000, 100, false)] {
             let buffer = Bytes::from([&vec![0; prefix_length], &encoded[..]].concat());
             let list = EntryList::decode_from(buffer.clone(), prefix_length);
             let runs = [0..40, 41..end].map(|range| list.get_run(range).unwrap());
@@ -440,6 +474,7 @@ mod tests {
             let expected = [&transactions[..40], &transactions[41..end]].concat();
             assert_eq!((block.get_transactions(), block.iter_entries().count()), (expected, end - 1));
             assert_eq!(borsh::from_slice::<Block>(&borsh::to_vec(&block).unwrap()).unwrap(), block);
+            assert_eq!(Block::decode_shared(&borsh::to_vec(&block).unwrap().into()).as_ref(), Some(&block));
             drop(list);
             assert_eq!(!buffer.is_unique(), is_shared);
         }

@@ -38,7 +38,7 @@ mod transaction;
 mod transaction_index;
 
 pub use bitmap::{Bitmap, BitmapIndex};
-pub use block::{Block, BlockError, Header, PartialBody};
+pub use block::{Block, BlockError, BlockIds, Header, PartialBody};
 pub use body::BlockBody;
 pub use byte_array::{ByteArray, Hash, PublicKey, Signature, TransportKey, TransportSignature};
 pub use ceremony_block::CeremonyBlock;

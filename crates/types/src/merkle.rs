@@ -80,6 +80,12 @@ impl UpperTree {
         self.0.get_root()
     }
 
+    /// Returns the index and the audit path of `id` among `ids`, from which this tree was built.
+    pub fn find_path(&self, ids: &[Hash], id: &Hash) -> Option<(u32, Vec<Hash>)> {
+        let index = ids.iter().position(|other| other == id)?;
+        Some((index as u32, self.compute_path(ids, index)))
+    }
+
     /// Returns the audit path of the leaf at `index` among `ids`, from which this tree was built.
     pub fn compute_path(&self, ids: &[Hash], index: usize) -> Vec<Hash> {
         let subtree = ids.chunks(SUBTREE_LEAF_COUNT).nth(index / SUBTREE_LEAF_COUNT).unwrap_or_default();

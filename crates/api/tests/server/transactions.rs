@@ -326,3 +326,18 @@ async fn a_submission_is_overload_while_a_full_backlog_stalls_finality() {
         validator.send(build_submission("", &build_transactions(1, 8)[0])).await.assert_error(status, code);
     }
 }
+
+#[tokio::test]
+async fn proofs_in_a_block_that_has_just_left_memory_need_no_read_of_its_body() {
+    let (mut validator, transactions) = (Validator::start(), build_transactions(40, 100));
+    let block = validator.save_block(None, &transactions).block;
+    validator.save_empty_blocks(5);
+    validator.damage_storage(&transactions[7].payload);
+    // The later ones of these requests share a tree.
+    for id in &block.transaction_ids {
+        let proof: TransactionProof =
+            validator.get(&format!("/v1/blocks/1/transactions/{id}")).await.parse(200);
+        assert_eq!(validator.verifier.verify_transaction(&proof, Level::Full).unwrap(), Level::Full);
+    }
+    assert_eq!(validator.get_metric("tiercert_damaged_heights").await, Some(0.0));
+}
