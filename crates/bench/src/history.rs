@@ -363,6 +363,9 @@ pub struct ValidatorUsage {
     pub run_queue_wait_us: u64,
     pub peak_rss_bytes: u64,
     pub statistics: Statistics,
+    /// The blocks that became final here between the readings of `statistics`. 0 in a history of version 0.5.0.
+    #[serde(default)]
+    pub block_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

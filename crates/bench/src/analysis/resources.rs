@@ -111,8 +111,13 @@ impl<'a> ClusterUsage<'a> {
         let sync_wait_ms = self.sum_counter(|usage| usage.statistics.sync_wait_us) as f64 / 1e3;
         // Every block takes signature checks, so a history without them is from a version that did not count them.
         let has_counts = self.compute_per_block(|usage| usage.statistics.signature_checks) > 0.0;
+        // A saturated host reads its validators seconds after each end of the window, when blocks may have another rate.
+        let own_block_count = self.sum_counter(|usage| usage.block_count);
         let compute_count = |get_counter: fn(&ValidatorUsage) -> u64| {
-            has_counts.then(|| self.compute_per_validator_block(get_counter))
+            has_counts.then(|| match own_block_count {
+                0 => self.compute_per_validator_block(get_counter),
+                _ => self.sum_counter(get_counter) as f64 / own_block_count as f64,
+            })
         };
         Resources {
             cpu_cores: self.compute_rate(|usage| usage.cpu_us as f64) / 1e6,

@@ -23,6 +23,8 @@ struct Account {
     time: Option<Instant>,
     process: ProcessReading,
     statistics: Statistics,
+    /// The highest final height in any reading, also of an earlier process.
+    height: Option<u64>,
     total: ValidatorUsage,
 }
 
@@ -31,7 +33,8 @@ impl Sampler {
     pub fn reset_readings(&mut self, validator: u32) {
         let account = self.accounts.entry(validator).or_default();
         let total = ValidatorUsage { validator, ..std::mem::take(&mut account.total) };
-        *account = Account { time: Some(Instant::now()), total, ..Account::default() };
+        *account =
+            Account { time: Some(Instant::now()), height: account.height, total, ..Account::default() };
     }
 
     pub fn add_process_reading(&mut self, validator: u32, time: Instant, reading: ProcessReading) {
@@ -69,6 +72,15 @@ impl Sampler {
         previous.clone_from(reading);
     }
 
+    /// Takes the final `height` in the reading of the last [`Self::add_statistics`].
+    pub fn add_height(&mut self, validator: u32, height: u64) {
+        let Account { height: previous, total, .. } = self.accounts.entry(validator).or_default();
+        if self.is_measuring {
+            total.block_count += previous.map_or(0, |previous| height.saturating_sub(previous));
+        }
+        *previous = Some(height).max(*previous);
+    }
+
     /// Ends the measurement, and returns the totals of the validators that ran during it.
     pub fn take_totals(&mut self) -> impl Iterator<Item = ValidatorUsage> + use<> {
         self.is_measuring = false;
@@ -84,19 +96,21 @@ mod tests {
     #[test]
     fn totals_exclude_the_warm_up_and_survive_a_restart() {
         let mut sampler = Sampler::default();
-        let add_reading = |sampler: &mut Sampler, count| {
+        let add_reading = |sampler: &mut Sampler, count, height| {
             let time = Instant::now() + Duration::from_secs(1);
             sampler.add_process_reading(7, time, ProcessReading { cpu_us: count, ..Default::default() });
             sampler.add_statistics(7, &Statistics { syncs: count, ..Default::default() });
+            sampler.add_height(7, height);
         };
         sampler.reset_readings(7);
-        add_reading(&mut sampler, 100);
+        add_reading(&mut sampler, 100, 20);
         sampler.is_measuring = true;
-        add_reading(&mut sampler, 130);
+        add_reading(&mut sampler, 130, 23);
         sampler.reset_readings(7);
-        add_reading(&mut sampler, 5);
-        let totals =
-            sampler.take_totals().map(|total| (total.validator, total.cpu_us, total.statistics.syncs));
-        assert_eq!(totals.collect::<Vec<_>>(), [(7, 35, 35)]);
+        add_reading(&mut sampler, 5, 24);
+        let totals = sampler
+            .take_totals()
+            .map(|total| (total.validator, total.cpu_us, total.statistics.syncs, total.block_count));
+        assert_eq!(totals.collect::<Vec<_>>(), [(7, 35, 35, 4)]);
     }
 }

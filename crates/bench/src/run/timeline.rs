@@ -34,6 +34,9 @@ use crate::{
 /// The time between the readings of two validators at each end of the window, which keeps them from
 /// disturbing a round.
 const READING_SPACING: Duration = Duration::from_millis(1);
+/// A starved validator may miss the timeout of a reading. Without the first one its totals would include its start, and
+/// without the last one they would be 0.
+const MAX_READING_ATTEMPT_COUNT: usize = 6;
 const BACKUP_AGE_US: i64 = 5_500_000;
 /// Diagnostics hold 64 heights. They are read every 20 slots, and a trace is given up after 32 heights.
 const TRACE_INTERVAL_SLOTS: i64 = 20;
@@ -261,8 +264,14 @@ impl<'a> Timeline<'a> {
     fn read_all_validators(&mut self) -> HostReading {
         let (host_reading, running) = (HostReading::read(), self.validators.cluster.get_running_indices());
         let mut readings = self.validators.take_readings(&running, READING_SPACING);
-        let missing_count = self.list_responsive_validators().len() - readings.len();
-        if missing_count > 0 {
+        let mut missing = self.list_responsive_validators();
+        for attempt in 1..=MAX_READING_ATTEMPT_COUNT {
+            missing.retain(|missing| !readings.iter().any(|(validator, _)| validator == missing));
+            if attempt < MAX_READING_ATTEMPT_COUNT {
+                readings.extend(self.validators.take_readings(&missing, READING_SPACING));
+            }
+        }
+        if let missing_count @ 1.. = missing.len() {
             tracing::warn!("{missing_count} validators sent no diagnostics, so their counters are inexact");
         }
         readings

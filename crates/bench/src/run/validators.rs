@@ -171,6 +171,10 @@ impl Validators {
                 diagnostics.and_then(|reading| self.membership.lock().translate_diagnostics(reading))
             {
                 self.sampler.add_statistics(validator, &diagnostics.statistics);
+                let final_traces = diagnostics.traces.iter().filter(|trace| trace.preliminary_us.is_some());
+                if let Some(height) = final_traces.map(|trace| trace.height).max() {
+                    self.sampler.add_height(validator, height);
+                }
                 results.push((validator, diagnostics));
             }
         }

@@ -242,6 +242,19 @@ fn limits_on_counts_apply_to_the_mean_of_a_validator_and_block() {
 }
 
 #[test]
+fn counts_are_divided_by_the_blocks_between_the_readings_of_each_validator() {
+    let mut run = Run::new();
+    run.override_scenario(&["expect={ max_messages_per_block = 20 }"]);
+    run.add_event(Event::HostUsage(HostUsage { span_s: 2.0, ..Default::default() }));
+    for (messages_sent, block_count) in [(42, 2), (63, 3)] {
+        let mut usage = ValidatorUsage { running_s: 2.0, block_count, ..Default::default() };
+        (usage.statistics.messages_sent, usage.statistics.signature_checks) = (messages_sent, 20);
+        run.add_event(Event::ValidatorUsage(Box::new(usage)));
+    }
+    assert_eq!(Vec::from_iter(evaluate_limits(&run).into_values()), [(Some(21.0), false)]);
+}
+
+#[test]
 fn transaction_that_times_out_ranks_above_every_refusal() {
     let mut run = Run::new();
     run.override_scenario(&["expect.max_refusal_p99_ms=3000"]);
