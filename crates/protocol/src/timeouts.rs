@@ -42,6 +42,9 @@ const MAX_LOCAL_SLOWDOWN: u64 = 8;
 /// What each validator adds to the period of repeated surveys, which bounds their share of a crowded host's CPU.
 const PERIOD_US_PER_VALIDATOR: u64 = 5_000;
 
+/// A test of the links lasts at least this many times `hedge_us`.
+const MIN_ROUND_HEDGE_COUNT: u64 = 6;
+
 /// The latest measurements of one duration.
 #[derive(Clone, Copy, Default)]
 struct Samples([u32; 16]);
@@ -183,6 +186,30 @@ impl Timeouts {
         (self.inclusion_us - spare_us).min(self.view_us.max(10_000_000))
     }
 
+    /// What the lateness of timers alone makes of `hedge_us`.
+    fn get_late_hedge_us(&self) -> u64 {
+        let base_us = get_base_hedge_us(self.delay_us);
+        (base_us + HEDGE_WAIT_COUNT * self.lateness_samples.get_high_us()).min(MAX_OWN_SLOWDOWN * base_us)
+    }
+
+    /// The factor by which the lateness of timers raises `hedge_us`, rounded down.
+    pub fn get_slowdown(&self) -> u64 {
+        self.get_late_hedge_us() / get_base_hedge_us(self.delay_us)
+    }
+
+    /// Whether timers are over 4.7 ms late. An overdue message is then more often waiting for a core than lost.
+    pub fn is_host_slow(&self) -> bool {
+        4 * self.get_late_hedge_us() > 5 * get_base_hedge_us(self.delay_us)
+    }
+
+    /// The least time between two tests of the links. It grows with `hedge_us` and with the lateness of timers, so that slow
+    /// hosts make no more handshakes for each block.
+    pub fn get_link_round_us(&self) -> u64 {
+        let paced_us =
+            self.survey_period_us * self.get_late_hedge_us() / (2 * get_base_hedge_us(self.delay_us));
+        paced_us.max(MIN_ROUND_HEDGE_COUNT * self.hedge_us)
+    }
+
     /// The age up to which a prepare vote is recent: 2,000 ms. The rest of `staleness_us` lasts until the next block is final.
     pub fn get_vote_age_us(&self) -> u64 {
         self.staleness_us - self.block_interval_us.max(500_000) - self.proposal_us - 50_000
@@ -305,8 +332,7 @@ impl Timeouts {
         let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
         let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
         let lateness_us = self.lateness_samples.get_high_us();
-        let own_us =
-            (base_us + HEDGE_WAIT_COUNT * lateness_us).max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
+        let own_us = self.get_late_hedge_us().max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
         let certificate_us = self.certificate_samples.get_high_us();
         self.hedge_us = (certificate_us * 3 / 2)
             .clamp(base_us + 2 * sync_us, max_us)

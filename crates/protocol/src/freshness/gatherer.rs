@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tiercert_types::{Hash, Statement, ValidatorIndex, View};
 
-use super::MAX_UNHEDGED_INTERVAL_US;
+use super::{MAX_UNHEDGED_INTERVAL_US, is_slot_due_on_slow_host};
 use crate::{
     chain::Chain,
     message::{Hop, Message, NoncePath},
@@ -146,7 +146,9 @@ impl ShardGatherer {
         let lead_count = (2 * timeouts.delay_us).div_ceil(timeouts.block_interval_us);
         // The next proposer may be silent, or seal on a skip proof that has overtaken this tree.
         // With slow syncs, so may a prepare proof, and no member can afford to miss two blocks.
+        // In a late view, the next proposer seals as soon as it has the proof, and so before a handshake with it ends.
         let is_next_doubtful = self.round.1
+            || is_slot_due_on_slow_host(2, chain, context)
             || timeouts.get_group_commit_wait_us() > 0
             || context.failures.is_avoided(chain.get_proposer(view + 1));
         let offsets = match std::mem::take(&mut self.is_requested) {

@@ -48,8 +48,8 @@ pub struct Freshness {
     view: View,
     /// The time of the slot for which the last nonce was scheduled.
     slot_ms: u64,
-    /// When that view and the one before it were entered.
-    entered_at_us: [u64; 2],
+    /// When that view and the two before it were entered.
+    entered_at_us: [u64; 3],
     /// The route of the nonce that the present view needs apart from the votes.
     request: Option<NonceRoute>,
     /// By how much that nonce precedes the last one of the view.
@@ -62,6 +62,14 @@ pub struct Freshness {
 enum NonceRoute {
     Combiners,
     Hedged,
+}
+
+/// Whether the host is slow, and the slot that follows the latest block's by `offset` begins within one message delay.
+fn is_slot_due_on_slow_host(offset: u64, chain: &Chain, context: &Context) -> bool {
+    let slot_ms = context.config.slots.get_time_ms(chain.get_latest().block.header.slot + offset);
+    context.timeouts.is_host_slow()
+        && context.get_cluster_time().to_monotonic_us(slot_ms)
+            < context.get_deadline_us(context.timeouts.delay_us)
 }
 
 impl Freshness {
@@ -158,11 +166,17 @@ impl Freshness {
         let is_new_slot = std::mem::replace(&mut self.slot_ms, slot_ms) != slot_ms;
         let is_long = timeouts.block_interval_us > MAX_UNHEDGED_INTERVAL_US;
         if std::mem::replace(&mut self.view, chain.get_view()) != self.view || (is_new_slot && is_long) {
-            let fresh_at_us = self.get_fresh_time_us(chain.get_preliminary_height(), chain);
+            // On a slow host, finality lags by more than a view, which another nonce would not change.
+            let fresh_at_us = match timeouts.is_host_slow() {
+                true => self.receipts.find_covered_time_us(chain, context),
+                false => self.get_fresh_time_us(chain.get_preliminary_height(), chain),
+            };
             // A nonce that is older than that, and than the last two views, has missed the block that has just been prepared.
             let max_age_us = timeouts.nonce_lead_us + 2 * MAX_IDLE_US + timeouts.hedge_us / 2;
-            let min_time_us = self.entered_at_us[1].min(now_us.saturating_sub(max_age_us));
-            self.entered_at_us = [now_us, self.entered_at_us[0]];
+            // A late proposer waits for no shard beyond the quorum, so their nonces take one more view on any route.
+            let view_count = if is_slot_due_on_slow_host(1, chain, context) { 2 } else { 1 };
+            let min_time_us = self.entered_at_us[view_count].min(now_us.saturating_sub(max_age_us));
+            self.entered_at_us = [now_us, self.entered_at_us[0], self.entered_at_us[1]];
             self.early_us = if is_long { EARLY_NONCE_US } else { 0 };
             self.request = if chain.get_windows().is_far_behind() {
                 None

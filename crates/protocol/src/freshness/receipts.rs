@@ -101,6 +101,14 @@ impl Receipts {
         }
     }
 
+    /// The issue time of the latest own nonce in the latest prepared block or an ancestor, whether or not those are final.
+    pub fn find_covered_time_us(&self, chain: &Chain, context: &Context) -> Option<u64> {
+        let tree = chain.get_tree();
+        let branch = tree.iter_branch(tree.get_latest_block().hash).take(MAX_CHILD_DEPTH);
+        let times_us = branch.filter_map(|block| self.find_age(block, context)?.built_after_us);
+        times_us.max().max(self.final_blocks.back().and_then(|block| block.built_after_us))
+    }
+
     /// A monotonic time before which no block above `height` became final, and after which t validators voted.
     ///
     /// A prepared child counts too. Any quorum of a later view includes a correct validator that prepared the child

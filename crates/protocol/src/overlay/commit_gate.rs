@@ -81,6 +81,8 @@ pub struct CommitGate {
     /// The last hashes that each peer has named, the latest first. No peer can evict those of another.
     named_hashes: BTreeMap<ValidatorIndex, VecDeque<Hash>>,
     held: Vec<HeldMessage>,
+    /// The peers that are expected to name a block without a query. Each entry covers one message.
+    expected_names: Vec<(BlockId, ValidatorIndex)>,
     /// The recent senders of shares, with the number of announcements that each still gets.
     share_senders: BTreeMap<ValidatorIndex, u8>,
 }
@@ -89,6 +91,11 @@ impl CommitGate {
     pub fn is_open(&self, block_id: BlockId, peer: ValidatorIndex) -> bool {
         block_id.height <= self.final_height
             || self.named_hashes.get(&peer).is_some_and(|hashes| hashes.contains(&block_id.block_hash))
+    }
+
+    /// Has the next message on `block_id` to each of `peers` wait without a query, if the gate holds it.
+    pub fn suppress_queries(&mut self, block_id: BlockId, peers: impl Iterator<Item = ValidatorIndex>) {
+        self.expected_names = peers.map(|peer| (block_id, peer)).collect();
     }
 
     /// Keeps `bytes` until `recipient` names the block, and returns whether to send it a query.
@@ -120,7 +127,9 @@ impl CommitGate {
                 self.held.remove(oldest_index);
             }
         }
-        recent_query_us.is_none()
+        let is_expected =
+            self.expected_names.extract_if(.., |entry| *entry == (block_id, recipient)).count() > 0;
+        recent_query_us.is_none() && !is_expected
     }
 
     /// Notes that `peer` has named `block_hash`, and returns the messages that this releases.

@@ -25,6 +25,8 @@ struct Round {
     probed: BTreeSet<ValidatorIndex>,
     widen_at_us: Option<u64>,
     end_us: u64,
+    /// Whether a new view has begun since the timeout, which rules out a mass failure.
+    has_progressed: bool,
 }
 
 #[derive(Default)]
@@ -80,8 +82,10 @@ impl Connections {
         let now_us = context.now.monotonic_us;
         if previous.0 != view {
             (self.overdue_since_us, round.end_us) = (None, round.end_us.min(now_us + timeouts.hedge_us));
+            round.has_progressed = true;
         }
         let is_open = now_us < round.end_us;
+        let is_due = round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some();
         let mut peers = Vec::new();
         if outbox.take_overdue() && !is_open && !timeouts.is_sync_overdue() {
             let overdue_us = now_us - *self.overdue_since_us.get_or_insert(now_us);
@@ -89,25 +93,27 @@ impl Connections {
                 probed: BTreeSet::new(),
                 widen_at_us: None,
                 end_us: now_us + (ROUND_GROWTH * overdue_us).min(FAILURE_US).max(timeouts.hedge_us),
+                has_progressed: false,
             };
             self.prober.shortest_round_trip.start_round(now_us);
             peers = list_recipients(0, &context.get_current_roles(), context);
-        } else if round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some()
-            || (is_open && previous.1 != self.computed_for.1)
-        {
+        } else if is_due || (is_open && previous.1 != self.computed_for.1) {
             let roles = context.get_current_roles();
+            // On a slow host, a holder that has not answered yet is probably waiting for a core.
+            let has_answer = self.prober.get_round_trip_us(context).is_some();
+            let suspects_failure =
+                !timeouts.is_host_slow() || (is_due && !(has_answer && round.has_progressed));
             // A failure may have left a role to this validator, whose holders are not probed yet.
             let is_doubtful = |peer: &ValidatorIndex| {
-                !round.probed.contains(peer)
-                    || self.prober.is_waiting_for(*peer)
+                (suspects_failure && (!round.probed.contains(peer) || self.prober.is_waiting_for(*peer)))
                     || context.failures.is_down(*peer)
             };
             let routes = list_own_routes(&roles, context).into_iter();
             let routes = routes.filter(|route| route.list_peers(0, &roles, context).iter().any(is_doubtful));
             peers.extend(routes.flat_map(|route| route.list_peers(STANDBY_COUNT, &roles, context)));
-            if peers.iter().all(|peer| round.probed.contains(peer))
-                && (self.prober.shortest_round_trip.is_awaited()
-                    || self.prober.get_round_trip_us(context).is_none())
+            if suspects_failure
+                && peers.iter().all(|peer| round.probed.contains(peer))
+                && (self.prober.shortest_round_trip.is_awaited() || !has_answer)
             {
                 peers.extend(
                     roles

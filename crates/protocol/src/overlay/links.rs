@@ -23,8 +23,6 @@ use crate::message::Message;
 /// With more peers, a round tests a sample of this size.
 const SAMPLE_SIZE: usize = 15;
 const ATTEMPT_COUNT: u64 = 2;
-/// A round lasts at least this many times `hedge_us`, so that slow hosts send no more probes for each block.
-const ROUND_HEDGE_COUNT: u64 = 6;
 /// Between the rounds of consecutive validators, so that their handshakes do not coincide.
 const STAGGER_US: u64 = 5_000;
 /// A peer that misses this many consecutive rounds is reported as unreached.
@@ -272,7 +270,7 @@ impl Links {
         if self.round.as_ref().is_none_or(|round| {
             round.term != term
                 && (round.is_passed() || round.attempt_count > ATTEMPT_COUNT)
-                && outbox.timers.poll(round.started_at_us + ROUND_HEDGE_COUNT * timeouts.hedge_us)
+                && outbox.timers.poll(round.started_at_us + timeouts.get_link_round_us())
         }) {
             let peers = if is_sampled(context) {
                 self.sweep.begin_round(get_signed_time_us, context)

@@ -126,6 +126,14 @@ impl OwnVotes {
             };
             if !combiners.is_empty() {
                 send_confirmation(&combiners, &statement, chain, context, outbox);
+                // A proof can overtake a slow combiner, which then names the block by passing on its own copy.
+                if attempt == 0
+                    && context.timeouts.is_host_slow()
+                    && let Some(block_id) = BlockId::from_statement(&statement)
+                {
+                    let roles = context.get_roles(view);
+                    outbox.commit_gate.suppress_queries(block_id, roles.iter_combiners(context.config.shard));
+                }
                 outbox.send(combiners, build_vote(false));
                 let aggregators = list_direct_aggregators(view, context);
                 if !aggregators.is_empty() {

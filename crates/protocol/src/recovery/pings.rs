@@ -20,6 +20,8 @@ const OUTSIDER_PERIOD: u32 = 8;
 const SAMPLE_COUNT: usize = 3;
 /// A new ping waits for this many new views, so that slow views cause no more pings for each block.
 const INTERVAL_VIEW_COUNT: u64 = 3;
+/// On a slow host it waits up to this many times as long, which makes up for the surveys that each block then costs.
+const MAX_INTERVAL_FACTOR: u64 = 4;
 /// After this many new views, a long measured round trip may be outdated, and a ping is repeated.
 const REPEAT_VIEW_COUNT: u64 = 4;
 
@@ -101,8 +103,8 @@ impl Pings {
 
     /// A new ping waits for `view` to advance, unless it `is_urgent`.
     pub fn poll(&mut self, view: View, is_urgent: bool, context: &Context, outbox: &mut Outbox) {
-        let is_idle =
-            self.backoff.get_attempt_count() == 0 && view < self.view + INTERVAL_VIEW_COUNT && !is_urgent;
+        let view_count = INTERVAL_VIEW_COUNT * context.timeouts.get_slowdown().min(MAX_INTERVAL_FACTOR);
+        let is_idle = self.backoff.get_attempt_count() == 0 && view < self.view + view_count && !is_urgent;
         if self.witnesses.is_empty() || is_idle {
             return;
         }

@@ -112,10 +112,11 @@ impl Voters {
         }
     }
 
-    /// Whether no result has a nonce of the last one and a half periods.
+    /// Whether no result has a nonce of the last one and a half periods. On a slow host that is two periods, since a survey
+    /// may last for one there, and each overdue validator starts a further one for all.
     pub fn is_overdue(&self, context: &Context) -> bool {
-        self.surveyed_at_us
-            .is_none_or(|time_us| time_us + get_period_us(context) * 3 / 2 < context.now.monotonic_us)
+        let max_age_us = get_period_us(context) * if context.timeouts.is_host_slow() { 4 } else { 3 } / 2;
+        self.surveyed_at_us.is_none_or(|time_us| time_us + max_age_us < context.now.monotonic_us)
     }
 
     /// Takes the verified `signers` of a survey that covers this validator's nonce of `issued_at_us`.
