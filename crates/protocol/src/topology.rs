@@ -7,6 +7,9 @@ use tiercert_types::{EpochInfo, Hash, ValidatorIndex, development::CombineMode};
 
 /// From this many validators on, no process merges more than a quarter of a certificate's shares.
 pub const LARGE_SET_SIZE: usize = 100;
+/// A certificate waits for the slowest of its mergers, and with more of them one is more often on a paused core.
+/// See `journal/merge-stragglers.md`.
+const WORKING_MERGER_COUNT: usize = 8;
 /// A host with at least this many validators of a region has cells of its own, however many hosts the region has.
 const CROWDED_HOST_SIZE: usize = 8;
 
@@ -31,6 +34,8 @@ pub struct Topology {
     pub region_count: usize,
     pub redundancy: usize,
     pub is_merge_global: bool,
+    /// The first this many mergers of a region get the shares. The others replace those that fail.
+    pub max_working_merger_count: usize,
     /// The members of each region.
     pub regions: Vec<Vec<ValidatorIndex>>,
     /// The validators whose votes one combiner adds up.
@@ -113,6 +118,11 @@ impl Topology {
             region_count: regions.len(),
             redundancy,
             is_merge_global: validators.parameters.global_merge,
+            max_working_merger_count: match validators.parameters.combine_mode {
+                // One multiplication for each point takes ten times as long, so these split it as far as possible.
+                CombineMode::Individual | CombineMode::Serial => usize::MAX,
+                CombineMode::Batch | CombineMode::NaiveRetry => WORKING_MERGER_COUNT,
+            },
             regions: regions.into_values().collect(),
             shards,
             cells,

@@ -325,9 +325,12 @@ impl Overlay {
     /// A merger announces blocks to those that the roles assign to it, since their first query would cross regions twice.
     fn add_expected_senders(chain: &Chain, context: &Context, outbox: &mut Outbox) {
         let (config, roles) = (&context.config, context.get_current_roles());
-        let Some(rank) = roles.get_merger_rank(config.index) else { return };
-        let groups =
-            config.topology.groups.iter().skip(rank).step_by(roles.regions[config.region].mergers.len());
+        let working_count =
+            roles.regions[config.region].mergers.len().min(config.topology.max_working_merger_count);
+        let Some(rank) = roles.get_merger_rank(config.index).filter(|&rank| rank < working_count) else {
+            return;
+        };
+        let groups = config.topology.groups.iter().skip(rank).step_by(working_count);
         let checkers = groups.filter_map(|group| roles.get_checkers(group[0]).first().copied());
         let relays = roles.regions.iter().filter_map(|region| region.mergers.get(rank).copied());
         let mut senders = Vec::from_iter(checkers.chain(relays));
@@ -384,7 +387,12 @@ impl Overlay {
                 })
                 .map(|index| index.0)
                 .collect(),
-            mergers: roles.regions.iter().flat_map(|region| &region.mergers).map(|index| index.0).collect(),
+            mergers: roles
+                .regions
+                .iter()
+                .flat_map(|region| region.mergers.iter().take(self.config.topology.max_working_merger_count))
+                .map(|index| index.0)
+                .collect(),
         }
     }
 

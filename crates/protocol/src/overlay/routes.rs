@@ -14,7 +14,7 @@ pub enum Route {
         region: usize,
     },
     Checker,
-    /// The groups of shares take the mergers of `region` in turn.
+    /// The groups of shares take the working mergers of `region` in turn, and likewise its standby ones.
     Merger {
         region: usize,
         group: usize,
@@ -45,8 +45,13 @@ impl Route {
             Self::Serial => (roles.active.iter_validators().take(1).collect(), 1),
             Self::Checker => (roles.get_checkers(config.index), 1),
             Self::Merger { region, group } => {
-                let mergers = &roles.regions[region].mergers;
-                (mergers.iter().copied().cycle().skip(group % mergers.len()).take(mergers.len()).collect(), 1)
+                let mut candidates = roles.regions[region].mergers.clone();
+                let working_count = candidates.len().min(config.topology.max_working_merger_count);
+                let (working, standby) = candidates.split_at_mut(working_count);
+                working.rotate_left(group % working_count);
+                standby.rotate_left((group / working_count + group) % standby.len().max(1));
+                candidates[1..].rotate_left(working_count - 1);
+                (candidates, 1)
             }
             Self::Coordinator { region } => {
                 // The working aggregators are the busiest candidates.
