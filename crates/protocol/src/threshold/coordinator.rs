@@ -131,8 +131,11 @@ impl Coordinator {
     ) -> Option<Assignment> {
         let (config, roles) = (&context.config, context.get_roles(status.view));
         let (validator_count, threshold) = (config.validator_count, config.threshold);
-        let max_part_size =
-            if validator_count >= LARGE_SET_SIZE { threshold / 4 } else { (threshold - 1).max(1) };
+        let max_part_size = match config.topology.rule_size {
+            // The second term matters only with a raised `rule_size`. Five mergers then suffice, as in a large set.
+            LARGE_SET_SIZE.. => (threshold / 4).max(threshold.div_ceil(5)),
+            _ => (threshold - 1).max(1),
+        };
         let mut tiers = BTreeMap::<_, Vec<_>>::new();
         let mut available = Bitmap::new(validator_count);
         for (&merger, owners) in &self.held_shares {
