@@ -62,6 +62,10 @@ pub struct Job {
 pub struct JobResult {
     pub(crate) block_id: BlockId,
     pub(crate) outcome: Outcome,
+    /// The driver sets these two.
+    pub cpu_us: u64,
+    /// From the job's submission until its end, without `cpu_us`.
+    pub wait_us: u64,
 }
 
 fn get_owners<T>(shares: &[(ValidatorIndex, T)]) -> Vec<ValidatorIndex> {
@@ -128,6 +132,6 @@ impl Job {
                 combine_serially(scheme, &statement, &shares, (validator_count, threshold))
             }
         };
-        JobResult { block_id: self.block_id, outcome }
+        JobResult { block_id: self.block_id, outcome, cpu_us: 0, wait_us: 0 }
     }
 }

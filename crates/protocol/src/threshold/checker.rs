@@ -30,6 +30,8 @@ pub struct Checker {
     block_id: BlockId,
     method: CheckMethod,
     unchecked: BTreeMap<ValidatorIndex, Share>,
+    /// The owners of those that came only after a timeout, and so may be in a check elsewhere.
+    hedged_owners: BTreeSet<ValidatorIndex>,
     /// The owners whose share is valid or in a check, and those whose last share was invalid.
     accepted: BTreeSet<ValidatorIndex>,
     rejected: BTreeSet<ValidatorIndex>,
@@ -41,29 +43,78 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(block_id: BlockId, method: CheckMethod) -> Self {
-        let (unchecked, accepted, rejected, direct_owners, mirrors) = Default::default();
-        Self { block_id, method, unchecked, accepted, rejected, direct_owners, mirrors, check_at_us: None }
+        let (unchecked, hedged_owners, accepted, rejected, direct_owners, mirrors) = Default::default();
+        Self {
+            block_id,
+            method,
+            unchecked,
+            hedged_owners,
+            accepted,
+            rejected,
+            direct_owners,
+            mirrors,
+            check_at_us: None,
+        }
     }
 
-    pub fn handle_share(&mut self, owner: ValidatorIndex, share: Share, is_direct: bool, context: &Context) {
+    pub fn handle_share(
+        &mut self,
+        owner: ValidatorIndex,
+        share: Share,
+        (attempt, is_direct): (u32, bool),
+        context: &Context,
+    ) {
         if is_direct {
             self.direct_owners.insert(owner);
         }
         if (is_direct || context.config.is_shard_member(owner)) && !self.accepted.contains(&owner) {
-            self.unchecked.insert(owner, share);
+            if self.unchecked.insert(owner, share).is_none() && attempt > 0 {
+                self.hedged_owners.insert(owner);
+            }
             self.check_at_us.get_or_insert(context.get_deadline_us(2 * context.timeouts.batch_us));
         }
     }
 
-    /// No share is checked for a block that its owner may have invented.
+    /// Leaves out a hedged share while an earlier checker of its owner is not known to be down.
     pub fn take_task(
         &mut self,
         status: BlockStatus<'_>,
         context: &Context,
         timers: &mut Timers,
     ) -> Option<Task> {
-        let (check_at_us, &first_owner) =
-            self.check_at_us.filter(|_| status.is_known).zip(self.unchecked.keys().next())?;
+        self.hedged_owners.retain(|&owner| {
+            let mut checkers = context.get_current_roles().get_checkers(owner).into_iter();
+            checkers.find(|&checker| !context.failures.is_down(checker)) != Some(context.config.index)
+        });
+        let owners = self.unchecked.keys().copied().filter(|owner| !self.hedged_owners.contains(owner));
+        self.take_check_task(owners.collect(), status, context, timers)
+    }
+
+    pub fn take_repeated_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        context: &Context,
+        timers: &mut Timers,
+    ) -> Option<Task> {
+        // A batch saves nothing in the individual check, and the first job shows whether the host has a core to spare.
+        let max_count = if self.method == CheckMethod::Individual { 1 } else { usize::MAX };
+        self.take_check_task(
+            self.hedged_owners.iter().copied().take(max_count).collect(),
+            status,
+            context,
+            timers,
+        )
+    }
+
+    /// `owners` have unchecked shares. No share is checked for a block that its owner may have invented.
+    fn take_check_task(
+        &mut self,
+        owners: BTreeSet<ValidatorIndex>,
+        status: BlockStatus<'_>,
+        context: &Context,
+        timers: &mut Timers,
+    ) -> Option<Task> {
+        let (check_at_us, &first_owner) = self.check_at_us.filter(|_| status.is_known).zip(owners.first())?;
         let (topology, roles) = (&context.config.topology, context.get_roles(status.view));
         let is_group_complete = topology.groups[topology.get_group(first_owner)].iter().all(|member| {
             self.unchecked.contains_key(member)
@@ -74,12 +125,11 @@ impl Checker {
         if self.method != CheckMethod::Individual && !is_group_complete && !timers.poll(check_at_us) {
             return None;
         }
-        self.check_at_us = None;
-        self.accepted.extend(self.unchecked.keys());
-        Some(Task::Check {
-            shares: std::mem::take(&mut self.unchecked).into_iter().collect(),
-            method: self.method,
-        })
+        let shares = self.unchecked.extract_if(.., |owner, _| owners.contains(owner)).collect();
+        self.hedged_owners.retain(|owner| !owners.contains(owner));
+        self.accepted.extend(owners);
+        self.check_at_us.take_if(|_| self.unchecked.is_empty());
+        Some(Task::Check { shares, method: self.method })
     }
 
     pub fn handle_checked(&mut self, shares: Vec<(ValidatorIndex, Option<CheckedShare>)>, context: &Context) {

@@ -23,6 +23,8 @@ pub enum Requester {
 pub struct MergeHistory {
     /// The mergers that sent no sum for the last block for which this validator asked them, with its height.
     pub unanswered_heights: BTreeMap<ValidatorIndex, Height>,
+    /// Whether a regular coordinator has requested a sum for the last block that this validator merged.
+    pub is_regular_coordinator_active: bool,
     /// With its expiry. A regular coordinator that lacks reports, or drops them, still passes on the certificates of
     /// others, so it never counts as failed.
     substitute_coordinator: Option<(ValidatorIndex, u64)>,
@@ -30,8 +32,8 @@ pub struct MergeHistory {
 
 impl MergeHistory {
     /// `answers` tells for each merger that got a request for `height` whether it sent a sum.
-    pub fn record_answers(&mut self, height: Height, answers: BTreeMap<ValidatorIndex, bool>) {
-        for (merger, has_answered) in answers {
+    pub fn record_answers(&mut self, height: Height, answers: &BTreeMap<ValidatorIndex, bool>) {
+        for (&merger, has_answered) in answers {
             match has_answered {
                 true => self.unanswered_heights.remove(&merger),
                 false => self.unanswered_heights.insert(merger, height),

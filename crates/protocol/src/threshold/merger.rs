@@ -35,6 +35,14 @@ struct MirroredShare {
     is_trusted: bool,
 }
 
+struct QueuedRequest {
+    coordinator: ValidatorIndex,
+    request: MergeRequest,
+    /// Whether it is that coordinator's first one for the block.
+    is_first: bool,
+    is_regular: bool,
+}
+
 pub struct Merger {
     block_id: BlockId,
     /// For each owner, at most one entry per sender, so that a forged share never displaces the real one.
@@ -48,10 +56,12 @@ pub struct Merger {
     regular_coordinators: BTreeSet<ValidatorIndex>,
     /// Whether one of those has requested a sum before any timeout.
     has_regular_request: bool,
+    /// All coordinators that have requested a sum.
+    requesters: BTreeSet<ValidatorIndex>,
     /// The last other one that has requested a sum, since the merges of earlier ones have not completed in time.
     substitute: Option<ValidatorIndex>,
-    /// The latest request of each coordinator, in order of arrival.
-    requests: VecDeque<(ValidatorIndex, MergeRequest)>,
+    /// The first and the latest request of each coordinator, in order of arrival. Other mergers may defer the latest.
+    requests: VecDeque<QueuedRequest>,
 
     /// The report to each region that this merger serves.
     reports: Vec<(Route, Transmission)>,
@@ -68,6 +78,7 @@ impl Merger {
             coordinators,
             regular_coordinators,
             has_regular_request: false,
+            requesters: BTreeSet::new(),
             substitute: None,
             requests,
             reports,
@@ -157,9 +168,11 @@ impl Merger {
 
     pub fn handle_request(&mut self, coordinator: ValidatorIndex, request: MergeRequest) {
         if self.coordinators.contains(&coordinator) {
-            self.requests.retain(|(other, _)| *other != coordinator);
-            self.requests.push_back((coordinator, request));
-            if !self.regular_coordinators.contains(&coordinator) {
+            let (is_first, is_regular) =
+                (self.requesters.insert(coordinator), self.regular_coordinators.contains(&coordinator));
+            self.requests.retain(|queued| queued.is_first || queued.coordinator != coordinator);
+            self.requests.push_back(QueuedRequest { coordinator, request, is_first, is_regular });
+            if !is_regular {
                 self.substitute = Some(coordinator);
             } else if self.reports.iter().all(|(_, transmission)| transmission.get_attempt() == 0) {
                 self.has_regular_request = true;
@@ -179,8 +192,42 @@ impl Merger {
         }
     }
 
-    pub fn take_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {
-        while let Some((coordinator, request)) = self.requests.pop_front() {
+    /// Returns whether a regular coordinator has requested a sum, or `None` if no coordinator has.
+    pub fn is_regular_coordinator_active(&self) -> Option<bool> {
+        (!self.requesters.is_empty()).then(|| !self.requesters.is_disjoint(&self.regular_coordinators))
+    }
+
+    /// Leaves out a coordinator's further attempts, and the requests of other coordinators while a regular one merges too.
+    pub fn take_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Task> {
+        let is_regular_merging = self.regular_coordinators.iter().any(|&coordinator| {
+            (status.is_regular_coordinator_active || self.requesters.contains(&coordinator))
+                && !context.failures.is_down(coordinator)
+        });
+        let is_needed = |queued: &QueuedRequest| {
+            queued.request.recheck || (queued.is_first && (queued.is_regular || !is_regular_merging))
+        };
+        self.take_merge_task(is_needed, context, outbox).or_else(|| self.build_recheck_task())
+    }
+
+    pub fn take_repeated_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {
+        self.take_merge_task(|_| true, context, outbox)
+    }
+
+    /// Serves the oldest request that `is_served`.
+    fn take_merge_task(
+        &mut self,
+        is_served: impl Fn(&QueuedRequest) -> bool,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Task> {
+        while let Some(index) = self.requests.iter().position(&is_served) {
+            let queued = self.requests.remove(index)?;
+            let QueuedRequest { coordinator, ref request, .. } = queued;
             let entries: Option<Vec<_>> =
                 request.part.iter_validators().map(|owner| Some((owner, self.get_usable(owner)?))).collect();
             let Some(mut entries) = entries else {
@@ -192,12 +239,16 @@ impl Merger {
             entries.retain(|(_, entry)| !(needs_recheck && entry.is_verified));
             let shares = entries.into_iter().map(|(owner, entry)| (owner, entry.share.clone())).collect();
             if needs_recheck {
-                self.requests.push_front((coordinator, request));
+                self.requests.push_front(queued);
                 return Some(Task::Recheck { shares });
             }
-            let MergeRequest { attempt, contributors, .. } = request;
+            let MergeRequest { attempt, contributors, .. } = queued.request;
             return Some(Task::Merge { coordinator, attempt, contributors, shares });
         }
+        None
+    }
+
+    fn build_recheck_task(&self) -> Option<Task> {
         let untrusted =
             self.shares.iter().filter(|(_, entries)| entries.iter().all(|entry| !entry.is_trusted));
         let shares: Vec<_> =

@@ -4,6 +4,7 @@ mod checker;
 mod coordinator;
 mod history;
 mod merger;
+mod repetition;
 mod serial;
 mod session;
 mod sharded;
@@ -23,6 +24,7 @@ use tiercert_types::{
 
 use self::{
     history::MergeHistory,
+    repetition::RepetitionBudget,
     serial::Serial,
     session::{BlockStatus, Session, Strategy},
     sharded::Sharded,
@@ -76,6 +78,9 @@ pub struct Threshold {
     history: MergeHistory,
     job: Option<Job>,
     is_worker_busy: bool,
+    /// Whether the worker's job is charged to `repetition_budget`.
+    is_job_repeated: bool,
+    repetition_budget: RepetitionBudget,
     counters: Counters,
 }
 
@@ -95,6 +100,7 @@ fn get_status<'a>(
         is_oldest: depth == 1,
         allows_retry: preliminary.is_some() && depth <= repeated_count,
         unanswered_heights: &history.unanswered_heights,
+        is_regular_coordinator_active: history.is_regular_coordinator_active,
         substitute_coordinator: history.get_substitute_coordinator(context),
     }
 }
@@ -118,6 +124,8 @@ impl Threshold {
             history,
             job: None,
             is_worker_busy: false,
+            is_job_repeated: false,
+            repetition_budget: RepetitionBudget::default(),
             counters,
         }
     }
@@ -172,11 +180,14 @@ impl Threshold {
 
     pub fn handle_job_result(
         &mut self,
-        JobResult { block_id, outcome }: JobResult,
+        JobResult { block_id, outcome, cpu_us, wait_us }: JobResult,
         context: &Context,
         outbox: &mut Outbox,
     ) {
         self.is_worker_busy = false;
+        if std::mem::take(&mut self.is_job_repeated) {
+            self.repetition_budget.charge_job(cpu_us, wait_us, context.now.monotonic_us);
+        }
         // Shares are judged and counted even if the certificate no longer needs them.
         for (owner, is_valid) in outcome.get_validity() {
             self.counters.checked_count += 1;
@@ -216,9 +227,8 @@ impl Threshold {
     }
 
     fn close_sessions(&mut self, chain: &Chain, context: &Context) {
-        for (id, mut open) in self.sessions.extract_if(.., |&id, _| !chain.needs_shares(id)) {
-            self.history.record_answers(id.height, open.session.take_answers());
-            self.history.record_requester(open.session.get_requester(), context);
+        for (id, open) in self.sessions.extract_if(.., |&id, _| !chain.needs_shares(id)) {
+            open.session.update_history(id.height, &mut self.history, context);
         }
     }
 
@@ -241,21 +251,28 @@ impl Threshold {
                 return Some(proof);
             }
         }
+        let allows_repetition = self.repetition_budget.poll(chain.get_full_height(), &mut outbox.timers);
         if !self.is_worker_busy {
-            self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
-                let task = open.session.take_task(
-                    get_status(block_id, chain, &self.history, context),
-                    context,
-                    outbox,
-                )?;
-                let fraction =
-                    open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
-                self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));
-                Some(Job { block_id, task })
-            });
-            self.is_worker_busy = self.job.is_some();
+            self.start_job(allows_repetition, chain, context, outbox);
         }
         None
+    }
+
+    fn start_job(&mut self, allows_repetition: bool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+        self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
+            let status = get_status(block_id, chain, &self.history, context);
+            let task = open.session.take_task(status, context, outbox).or_else(|| {
+                let task =
+                    allows_repetition.then(|| open.session.take_repeated_task(status, context, outbox))??;
+                self.is_job_repeated = true;
+                Some(task)
+            })?;
+            let fraction =
+                open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
+            self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));
+            Some(Job { block_id, task })
+        });
+        self.is_worker_busy = self.job.is_some();
     }
 
     pub fn has_job(&self) -> bool {

@@ -6,7 +6,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
 use tiercert_types::{Certificate, Height, ValidatorIndex, View};
 
-use super::history::Requester;
+use super::history::MergeHistory;
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
@@ -31,6 +31,8 @@ pub struct BlockStatus<'a> {
     pub unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
     /// The coordinator that merged the latest heights in place of the regular ones. It gets each report at once.
     pub substitute_coordinator: Option<ValidatorIndex>,
+    /// Whether a regular coordinator has requested a sum for the last block that this validator merged.
+    pub is_regular_coordinator_active: bool,
 }
 
 pub trait Strategy: Send {
@@ -60,16 +62,20 @@ pub trait Session: Send {
 
     fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task>;
 
-    fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox);
-
-    /// Returns the mergers that got a request, and whether each has sent a sum.
-    fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
-        BTreeMap::new()
-    }
-
-    fn get_requester(&self) -> Option<Requester> {
+    /// Returns a task whose work may already be done elsewhere, which `take_task` leaves out.
+    fn take_repeated_task(
+        &mut self,
+        _status: BlockStatus<'_>,
+        _context: &Context,
+        _outbox: &mut Outbox,
+    ) -> Option<Task> {
         None
     }
+
+    fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox);
+
+    /// Records what the merges of this block have shown, when it needs no further shares.
+    fn update_history(&self, _height: Height, _history: &mut MergeHistory, _context: &Context) {}
 
     /// Returns the full certificate once it is complete.
     fn poll(

@@ -8,16 +8,14 @@
 //! two wide-area hops of agreeing on one signer set. A merger passes shares on to a region that its own lies on the
 //! shortest path to.
 
-use std::collections::BTreeMap;
-
 use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::{CheckMethod, Share};
-use tiercert_types::ValidatorIndex;
+use tiercert_types::{Height, ValidatorIndex};
 
 use super::{
     checker::Checker,
     coordinator::Coordinator,
-    history::Requester,
+    history::MergeHistory,
     merger::Merger,
     session::{BlockStatus, Session, Strategy},
 };
@@ -85,10 +83,10 @@ impl Session for ShardedSession {
         outbox: &mut Outbox,
     ) {
         match message {
-            Message::Share { share, is_direct, .. }
+            Message::Share { share, attempt, is_direct, .. }
                 if !is_direct || self.overdue_at_us <= context.now.monotonic_us =>
             {
-                self.checker.handle_share(sender, share, is_direct, context)
+                self.checker.handle_share(sender, share, (attempt, is_direct), context)
             }
             Message::CheckedShares { shares, route, .. } => {
                 self.merger.handle_shares((sender, route), shares, context, outbox)
@@ -105,9 +103,20 @@ impl Session for ShardedSession {
     /// Merges come first, since they complete a certificate.
     fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task> {
         self.merger
-            .take_task(context, outbox)
+            .take_task(status, context, outbox)
             .or_else(|| self.coordinator.take_task())
             .or_else(|| self.checker.take_task(status, context, &mut outbox.timers))
+    }
+
+    fn take_repeated_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<Task> {
+        self.merger
+            .take_repeated_task(context, outbox)
+            .or_else(|| self.checker.take_repeated_task(status, context, &mut outbox.timers))
     }
 
     fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox) {
@@ -122,12 +131,12 @@ impl Session for ShardedSession {
         }
     }
 
-    fn take_answers(&mut self) -> BTreeMap<ValidatorIndex, bool> {
-        std::mem::take(&mut self.coordinator.answers)
-    }
-
-    fn get_requester(&self) -> Option<Requester> {
-        self.merger.get_requester()
+    fn update_history(&self, height: Height, history: &mut MergeHistory, context: &Context) {
+        history.record_answers(height, &self.coordinator.answers);
+        if let Some(is_active) = self.merger.is_regular_coordinator_active() {
+            history.is_regular_coordinator_active = is_active;
+        }
+        history.record_requester(self.merger.get_requester(), context);
     }
 
     fn poll(

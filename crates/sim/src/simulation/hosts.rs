@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use rand::{Rng, RngExt};
+use tiercert_protocol::{Input, JobResult};
 
 use super::{Event, Scheduled, Simulation};
 use crate::{Counters, HostConfig, MILLISECOND, ProcessId, SECOND, costs, network::Packet};
@@ -22,8 +23,9 @@ const PAUSE_GROUP_COUNT: usize = 8;
 pub(super) struct Thread {
     process: ProcessId,
     instance_id: u64,
-    /// For a worker, the remaining CPU time of its job, and the event that follows. `None` for the protocol thread.
-    job: Option<(u64, Event)>,
+    /// For a worker, the remaining CPU time of its job, and its result. `None` for the protocol thread.
+    job: Option<(u64, JobResult)>,
+    queued_at_us: u64,
 }
 
 /// The public fields may be changed at any time.
@@ -138,9 +140,9 @@ impl Simulation {
         }
     }
 
-    pub(super) fn queue_thread(&mut self, host: usize, process: ProcessId, job: Option<(u64, Event)>) {
+    pub(super) fn queue_thread(&mut self, host: usize, process: ProcessId, job: Option<(u64, JobResult)>) {
         let instance_id = self.get_instance(process).id;
-        self.hosts[host].run_queue.push_back(Thread { process, instance_id, job });
+        self.hosts[host].run_queue.push_back(Thread { process, instance_id, job, queued_at_us: self.now_us });
         if self.hosts[host].idle_core_count > 0 {
             self.push_scheduled(self.now_us, Scheduled::Host { host, preempted: None });
         }
@@ -216,7 +218,10 @@ impl Simulation {
         }
         let instance = self.get_instance(thread.process);
         match thread.job {
-            Some((0, event)) => self.dispatch(thread.process, event),
+            Some((0, mut result)) => {
+                result.wait_us = self.now_us.saturating_sub(thread.queued_at_us + result.cpu_us);
+                self.dispatch(thread.process, Event::Input(Input::JobFinished(result)))
+            }
             None if instance.inbox.is_empty() => instance.is_runnable = false,
             _ => self.hosts[host].run_queue.push_back(thread),
         }

@@ -21,7 +21,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
 use tiercert_faults::FaultInjector;
-use tiercert_protocol::{Envelope, Input, Job, Message, Output, Supervisor, SyncId, Time, Validator};
+use tiercert_protocol::{
+    Envelope, Input, Job, JobResult, Message, Output, Supervisor, SyncId, Time, Validator,
+};
 use tiercert_types::{
     FinalBlock, Genesis, Hash, Height, IdHasher, Level, PeerId, Refusal, State, TransactionIndex,
     ValidatorIndex, development::Faults,
@@ -64,7 +66,8 @@ pub(crate) enum Event {
         sync_id: SyncId,
         record_count: usize,
     },
-    JobFinished(Job, Arc<dyn Scheme>),
+    /// With the CPU time of the job, and its wait for a core.
+    JobFinished(Job, Arc<dyn Scheme>, (u64, u64)),
     Input(Input<PeerId>),
     Handshake {
         peer: ProcessId,
@@ -124,8 +127,8 @@ impl Instance {
         self.heap.measure(|| action(&mut self.supervisor))
     }
 
-    fn run_job(&mut self, job: Job, scheme: &dyn Scheme) -> Input<PeerId> {
-        Input::JobFinished(self.heap.measure(|| job.run(scheme)))
+    fn run_job(&mut self, job: Job, scheme: &dyn Scheme) -> JobResult {
+        self.heap.measure(|| job.run(scheme))
     }
 
     fn take_output(&mut self) -> Option<Output<PeerId>> {
@@ -144,6 +147,8 @@ pub struct Process {
     /// If set, each sync takes this long and none overlap: one serves all requests that waited for the previous one.
     pub serial_sync_us: Option<u64>,
     pub max_job_us: u64,
+    /// Without hosts, each job also waits this long for a core, as where the scheduler favours threads that have slept.
+    pub job_wait_us: u64,
 
     pub(crate) application: Application,
     pub(crate) faults: Faults,
@@ -217,6 +222,7 @@ impl Simulation {
             max_sync_us: 4 * MILLISECOND,
             serial_sync_us: None,
             max_job_us: 4 * MILLISECOND,
+            job_wait_us: 0,
             application: Application::default(),
             faults: Faults::default(),
             disk: create_disk(node),
@@ -443,9 +449,10 @@ impl Simulation {
                         .check_answer(process, self.usage.by_process[process].cpu_us - start_us);
                 }
             }
-            Event::JobFinished(job, scheme) => {
-                let input = instance.run_job(job, &*scheme);
-                instance.call(|supervisor| supervisor.handle(input, clocks));
+            Event::JobFinished(job, scheme, times_us) => {
+                let mut result = instance.run_job(job, &*scheme);
+                (result.cpu_us, result.wait_us) = times_us;
+                instance.call(|supervisor| supervisor.handle(Input::JobFinished(result), clocks));
             }
             Event::Synced { sync_id, record_count } => {
                 disk.sync(record_count);

@@ -32,14 +32,19 @@ impl Simulation {
         let validator = self.get_validator(process).expect("only a member has jobs");
         let scheme = validator.get_identity().scheme.clone();
         let Some(host) = self.get_host_index(process) else {
-            let max_job_us = self.processes[process].max_job_us;
-            let duration_us = self.rng.random_range(max_job_us / 2..=max_job_us);
-            return self.schedule(self.now_us + duration_us, process, Event::JobFinished(job, scheme));
+            let Process { max_job_us, job_wait_us, .. } = self.processes[process];
+            let cpu_us = self.rng.random_range(max_job_us / 2..=max_job_us);
+            return self.schedule(
+                self.now_us + job_wait_us + cpu_us,
+                process,
+                Event::JobFinished(job, scheme, (cpu_us, job_wait_us)),
+            );
         };
-        let input = self.get_instance(process).run_job(job, &*scheme);
+        let mut result = self.get_instance(process).run_job(job, &*scheme);
         let work = std::mem::take(&mut *self.meter.lock());
         self.count_work(process, work);
-        self.queue_thread(host, process, Some((work.cpu_us, Event::Input(input))));
+        result.cpu_us = self.hosts[host].get_duration_us(work.cpu_us);
+        self.queue_thread(host, process, Some((work.cpu_us, result)));
     }
 
     fn start_sync(&mut self, process: ProcessId, sync_id: SyncId) {

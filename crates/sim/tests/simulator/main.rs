@@ -7,6 +7,7 @@ mod catch_up;
 mod censorship;
 mod cheating;
 mod clock_bounds;
+mod combining;
 mod consensus;
 mod delay_changes;
 mod disk_sequence;
