@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use tiercert_consensus::Verified;
 use tiercert_types::{Bitmap, Certificate, FullCertificate, Height, Signature, ValidatorIndex};
 
-use super::{session::BlockStatus, stragglers::StragglerReport};
+use super::session::BlockStatus;
 use crate::{
     job::Task,
     keys::Verifier,
@@ -41,38 +41,18 @@ struct Assignment {
     risk: Risk,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum AttemptKind {
-    /// Only with regular mergers that have not failed.
-    Reliable,
-    Unreliable,
-    /// With reliable mergers that have no request outstanding.
-    StragglerHedge,
-}
-
-/// The first request to a merger.
-struct Request {
-    sent_at_us: u64,
-    /// `None` until it has sent a sum.
-    answer_us: Option<u64>,
-    /// Whether a hedge has replaced it before any timeout, or it was part of such a hedge.
-    is_hedged: bool,
-}
-
 struct Attempt {
     /// Follows the wall clock, so that a late answer to an earlier start of this validator matches no attempt.
     id: u32,
     contributors: Bitmap,
     parts: BTreeMap<ValidatorIndex, (Bitmap, Option<Signature>)>,
     is_rechecked: bool,
-    kind: AttemptKind,
+    is_reliable: bool,
     risk: Risk,
     refusing_merger: Option<ValidatorIndex>,
     started_at_us: u64,
     is_local: bool,
     timeout_at_us: u64,
-    /// From this time on, the mergers that have not answered are stragglers. It is set when half have answered.
-    hedge_at_us: Option<u64>,
     /// Whether it or a later attempt has timed out or was refused.
     is_expired: bool,
 }
@@ -88,11 +68,8 @@ pub struct Coordinator {
     attempts: Vec<Attempt>,
     /// Whether the reports allow an attempt with a lower risk than the latest one.
     has_safer_assignment: bool,
-    requests: BTreeMap<ValidatorIndex, Request>,
-    /// Whether a report or a sum has arrived since the last search for a hedge without the stragglers.
-    needs_hedge_search: bool,
-    hedge_count: u32,
-    has_hedge_succeeded: bool,
+    /// Whether each merger that got a request has sent a sum.
+    pub answers: BTreeMap<ValidatorIndex, bool>,
     attempt_count: u32,
     /// Paces the attempts with unreliable mergers.
     backoff: Option<Backoff>,
@@ -104,29 +81,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn handle_held_shares(&mut self, merger: ValidatorIndex, owners: Bitmap) {
         self.held_shares.insert(merger, owners);
-        (self.is_changed, self.needs_hedge_search) = (true, true);
-    }
-
-    /// Returns whether each merger that was waited for has sent a sum.
-    pub fn list_answers(&self) -> BTreeMap<ValidatorIndex, bool> {
-        let requests =
-            self.requests.iter().filter(|(_, request)| request.answer_us.is_some() || !request.is_hedged);
-        requests.map(|(&merger, request)| (merger, request.answer_us.is_some())).collect()
-    }
-
-    pub fn build_straggler_report(&self, context: &Context) -> StragglerReport {
-        let get_answer_us = |request: &Request| {
-            request.answer_us.unwrap_or(2 * (context.now.monotonic_us - request.sent_at_us))
-        };
-        StragglerReport {
-            answer_times_us: self
-                .requests
-                .iter()
-                .map(|(&merger, request)| (merger, get_answer_us(request)))
-                .collect(),
-            hedge_count: self.hedge_count,
-            has_hedge_succeeded: self.has_hedge_succeeded,
-        }
+        self.is_changed = true;
     }
 
     pub fn handle_sum(
@@ -141,11 +96,7 @@ impl Coordinator {
         };
         if let Some((_, stored @ None)) = attempt.parts.get_mut(&merger) {
             *stored = sum;
-            self.needs_hedge_search = true;
-            if let Some(request) = self.requests.get_mut(&merger) {
-                request.answer_us =
-                    sum.and(request.answer_us.or(Some(context.now.monotonic_us - request.sent_at_us)));
-            }
+            self.answers.insert(merger, sum.is_some());
             if sum.is_none() {
                 attempt.refusing_merger = Some(merger);
             }
@@ -156,7 +107,6 @@ impl Coordinator {
             let elapsed_us = context.now.monotonic_us - attempt.started_at_us;
             let deadline_us = context.get_deadline_us(context.timeouts.local_us.max(3 * elapsed_us));
             attempt.timeout_at_us = attempt.timeout_at_us.min(deadline_us);
-            attempt.hedge_at_us.get_or_insert(context.get_deadline_us(elapsed_us / 2));
         }
     }
 
@@ -172,28 +122,10 @@ impl Coordinator {
         }
     }
 
-    fn is_awaited(&self, merger: ValidatorIndex) -> bool {
-        self.attempts.iter().any(|attempt| matches!(attempt.parts.get(&merger), Some((_, None))))
-    }
-
-    /// Returns an assignment without the stragglers of the latest attempt, if a hedge is due.
-    fn poll_straggler_hedge(
-        &mut self,
-        status: BlockStatus<'_>,
-        context: &Context,
-        timers: &mut Timers,
-    ) -> Option<Assignment> {
-        let latest = self.attempts.last().filter(|attempt| !attempt.is_expired)?;
-        let is_due = self.hedge_count < status.stragglers.get_max_hedge_count()
-            && timers.poll(latest.hedge_at_us?)
-            && std::mem::take(&mut self.needs_hedge_search);
-        is_due.then(|| self.assign_parts(AttemptKind::StragglerHedge, status, context))?
-    }
-
     /// Assigns t shares to the mergers in turn, exhausting the more reliable mergers first.
     fn assign_parts(
         &self,
-        kind: AttemptKind,
+        is_reliable: bool,
         status: BlockStatus<'_>,
         context: &Context,
     ) -> Option<Assignment> {
@@ -206,12 +138,7 @@ impl Coordinator {
         };
         let mut tiers = BTreeMap::<_, Vec<_>>::new();
         let mut available = Bitmap::new(validator_count);
-        let slow_mergers =
-            status.stragglers.find_slow_mergers(self.held_shares.keys().copied(), &config.topology);
         for (&merger, owners) in &self.held_shares {
-            if kind == AttemptKind::StragglerHedge && self.is_awaited(merger) {
-                continue;
-            }
             let risk = Risk {
                 failure_count: self.failure_counts.get(&merger).copied().unwrap_or(0),
                 is_suspected: context.failures.is_suspected(merger),
@@ -220,11 +147,9 @@ impl Coordinator {
             let failure = context.failures.get_failure(merger);
             let is_substitute = !(config.topology.is_merge_global && roles.get_merger_rank(merger).is_some()
                 || roles.regions[config.region].mergers.contains(&merger));
-            if kind == AttemptKind::Unreliable
-                || (risk.failure_count, failure, is_substitute) == (0, None, false)
-            {
+            if !is_reliable || (risk.failure_count, failure, is_substitute) == (0, None, false) {
                 let is_distant = is_substitute && !config.is_region_member(merger);
-                let tier = (risk, is_distant, failure, is_substitute, slow_mergers.get(&merger));
+                let tier = (risk, is_distant, failure, is_substitute);
                 tiers.entry(tier).or_default().push((merger, risk, owners.iter(), 0));
                 available.union_with(owners);
             }
@@ -253,36 +178,29 @@ impl Coordinator {
         (count == threshold).then_some(Assignment { contributors, parts, risk: max_risk })
     }
 
-    /// Returns the assignment that is due. One with unreliable mergers waits a moment, since
+    /// Returns the assignment that is due, and whether its mergers are reliable. One with others waits a moment, since
     /// the shares of reliable mergers, or the sums of the latest attempt, may yet arrive.
     fn poll_assignment(
         &mut self,
         status: BlockStatus<'_>,
         context: &Context,
         timers: &mut Timers,
-    ) -> Option<(Assignment, AttemptKind)> {
+    ) -> Option<(Assignment, bool)> {
         let (local_us, latest) =
             (context.timeouts.local_us, self.attempts.last().filter(|attempt| !attempt.is_expired));
         if std::mem::take(&mut self.is_changed) {
-            let open = self
-                .attempts
-                .iter()
-                .filter(|attempt| attempt.kind != AttemptKind::Unreliable && !attempt.is_expired);
+            let open = self.attempts.iter().filter(|attempt| attempt.is_reliable && !attempt.is_expired);
             let min_risk = open.map(|attempt| attempt.risk).min();
             if min_risk != Some(Risk::default())
-                && let Some(assignment) = self.assign_parts(AttemptKind::Reliable, status, context)
+                && let Some(assignment) = self.assign_parts(true, status, context)
                 && min_risk.is_none_or(|risk| assignment.risk < risk)
             {
-                return Some((assignment, AttemptKind::Reliable));
+                return Some((assignment, true));
             }
             if let Some(Attempt { risk, .. }) = latest {
                 self.has_safer_assignment = *risk > Risk::default()
-                    && self
-                        .assign_parts(AttemptKind::Unreliable, status, context)
-                        .is_some_and(|other| other.risk < *risk);
-            } else if self.backoff.is_none()
-                && self.assign_parts(AttemptKind::Unreliable, status, context).is_some()
-            {
+                    && self.assign_parts(false, status, context).is_some_and(|other| other.risk < *risk);
+            } else if self.backoff.is_none() && self.assign_parts(false, status, context).is_some() {
                 self.backoff = Some(Backoff::starting_at(context.get_deadline_us(local_us)));
             }
         }
@@ -290,10 +208,7 @@ impl Coordinator {
             Some(attempt) => self.has_safer_assignment && timers.poll(attempt.started_at_us + local_us),
             None => self.backoff.as_mut()?.poll(local_us, timers).is_some(),
         };
-        Some((
-            is_due.then(|| self.assign_parts(AttemptKind::Unreliable, status, context))??,
-            AttemptKind::Unreliable,
-        ))
+        Some((is_due.then(|| self.assign_parts(false, status, context))??, false))
     }
 
     fn try_start(
@@ -305,22 +220,18 @@ impl Coordinator {
         if self.is_auditing {
             return;
         }
-        let timers = &mut outbox.timers;
-        let due = self.poll_assignment(status, context, timers).or_else(|| {
-            Some((self.poll_straggler_hedge(status, context, timers)?, AttemptKind::StragglerHedge))
-        });
-        let Some((Assignment { contributors, parts, risk }, kind)) = due else { return };
-        let is_hedged = kind == AttemptKind::StragglerHedge;
-        self.hedge_count += u32::from(is_hedged);
-        self.requests.values_mut().for_each(|request| request.is_hedged |= is_hedged);
+        let Some((Assignment { contributors, parts, risk }, is_reliable)) =
+            self.poll_assignment(status, context, &mut outbox.timers)
+        else {
+            return;
+        };
         let (config, timeouts) = (&context.config, &context.timeouts);
         // Substitutes may already allow a safer assignment than the reliable mergers.
         (self.has_safer_assignment, self.is_changed) = (false, true);
         self.attempt_count += 1;
         let id = (context.now.wall_us as u32).wrapping_add(self.attempt_count);
         for (&merger, part) in &parts {
-            let sent_at_us = context.now.monotonic_us;
-            self.requests.entry(merger).or_insert(Request { sent_at_us, answer_us: None, is_hedged });
+            self.answers.entry(merger).or_default();
             let (contributors, part) = (contributors.clone(), part.clone());
             let request = MergeRequest { attempt: id, contributors, part, recheck: self.needs_recheck };
             outbox.send([merger], Message::MergeRequest { preliminary: preliminary.clone(), request });
@@ -333,8 +244,7 @@ impl Coordinator {
             contributors,
             parts: parts.into_iter().map(|(merger, part)| (merger, (part, None))).collect(),
             is_rechecked: self.needs_recheck,
-            kind,
-            hedge_at_us: None,
+            is_reliable,
             risk,
             refusing_merger: None,
             started_at_us: context.now.monotonic_us,
@@ -375,14 +285,13 @@ impl Coordinator {
     ) -> Option<Verified<FullProof>> {
         let is_complete = |attempt: &Attempt| attempt.parts.values().all(|(_, sum)| sum.is_some());
         let index = self.attempts.iter().rposition(is_complete)?;
-        let Attempt { contributors, parts, is_rechecked, is_expired, kind, .. } =
+        let Attempt { contributors, parts, is_rechecked, is_expired, .. } =
             std::mem::take(&mut self.attempts).swap_remove(index);
         let sums = Vec::from_iter(parts.values().filter_map(|(_, sum)| *sum));
         let full = verifier
             .add_signatures(&sums)
             .map(|signature| FullCertificate { contributors: contributors.clone(), signature });
         if let Some(proof) = full.and_then(|full| verifier.verify_full(preliminary, full)) {
-            self.has_hedge_succeeded = kind == AttemptKind::StragglerHedge;
             for &merger in parts.keys() {
                 if !is_expired && context.failures.contains(merger, Failure::Late) {
                     outbox.report_recovery(merger, Failure::Late);

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use tiercert_types::{Height, ValidatorIndex};
 
-use super::stragglers::Stragglers;
 use crate::{
     overlay::context::Context,
     timeouts::{FAILURE_US, SUSPICION_US},
@@ -24,7 +23,6 @@ pub enum Requester {
 pub struct MergeHistory {
     /// The mergers that sent no sum for the last block for which this validator asked them, with its height.
     pub unanswered_heights: BTreeMap<ValidatorIndex, Height>,
-    pub stragglers: Stragglers,
     /// Whether a regular coordinator has requested a sum for the last block that this validator merged.
     pub is_regular_coordinator_active: bool,
     /// With its expiry. A regular coordinator that lacks reports, or drops them, still passes on the certificates of
@@ -34,8 +32,8 @@ pub struct MergeHistory {
 
 impl MergeHistory {
     /// `answers` tells for each merger that got a request for `height` whether it sent a sum.
-    pub fn record_answers(&mut self, height: Height, answers: BTreeMap<ValidatorIndex, bool>) {
-        for (merger, has_answered) in answers {
+    pub fn record_answers(&mut self, height: Height, answers: &BTreeMap<ValidatorIndex, bool>) {
+        for (&merger, has_answered) in answers {
             match has_answered {
                 true => self.unanswered_heights.remove(&merger),
                 false => self.unanswered_heights.insert(merger, height),

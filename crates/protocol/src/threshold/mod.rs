@@ -8,7 +8,6 @@ mod repetition;
 mod serial;
 mod session;
 mod sharded;
-mod stragglers;
 mod workload;
 
 use std::{
@@ -102,7 +101,6 @@ fn get_status<'a>(
         allows_retry: preliminary.is_some() && depth <= repeated_count,
         unanswered_heights: &history.unanswered_heights,
         is_regular_coordinator_active: history.is_regular_coordinator_active,
-        stragglers: &history.stragglers,
         substitute_coordinator: history.get_substitute_coordinator(context),
     }
 }

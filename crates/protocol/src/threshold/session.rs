@@ -6,7 +6,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
 use tiercert_types::{Certificate, Height, ValidatorIndex, View};
 
-use super::{history::MergeHistory, stragglers::Stragglers};
+use super::history::MergeHistory;
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
@@ -29,7 +29,6 @@ pub struct BlockStatus<'a> {
     pub allows_retry: bool,
     /// The mergers that sent no sum for the last block for which this validator asked them, with its height.
     pub unanswered_heights: &'a BTreeMap<ValidatorIndex, Height>,
-    pub stragglers: &'a Stragglers,
     /// The coordinator that merged the latest heights in place of the regular ones. It gets each report at once.
     pub substitute_coordinator: Option<ValidatorIndex>,
     /// Whether a regular coordinator has requested a sum for the last block that this validator merged.

@@ -132,14 +132,11 @@ impl Session for ShardedSession {
     }
 
     fn update_history(&self, height: Height, history: &mut MergeHistory, context: &Context) {
-        history.record_answers(height, self.coordinator.list_answers());
+        history.record_answers(height, &self.coordinator.answers);
         if let Some(is_active) = self.merger.is_regular_coordinator_active() {
             history.is_regular_coordinator_active = is_active;
         }
         history.record_requester(self.merger.get_requester(), context);
-        history
-            .stragglers
-            .record_block(self.coordinator.build_straggler_report(context), &context.config.topology);
     }
 
     fn poll(
