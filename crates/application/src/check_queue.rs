@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     error::{CheckError, RequestError},
-    interface::{ApplicationBlock, Origin},
+    interface::{ApplicationBlock, Origin, is_resend},
     mempool::{Mempool, Usage},
     request::{Part, Request, SubmissionResult},
 };
@@ -238,6 +238,10 @@ impl CheckQueue {
                     }
                 }
                 request.finish_check(Err(error));
+                if is_resend(&request.origin.via) {
+                    request.checking_count = 0;
+                    request.refuse_unchecked(&Err(RequestError::NotReady.into()));
+                }
             }
         }
     }

@@ -98,3 +98,11 @@ pub trait Node: Send + Sync + 'static {
     /// The transaction `id` has failed a recheck, so the node stops forwarding it. It must not block.
     fn evict_transaction(&self, id: Hash);
 }
+
+/// In `tiercert-via`, it marks a batch with transactions that a follower has accepted. Their order needs each of them, so a
+/// rejection refuses the rest of that batch.
+pub const RESEND_TOKEN: &str = "resend";
+
+pub fn is_resend(via: &[u8]) -> bool {
+    via.split(|&byte| byte == b',').any(|token| token.trim_ascii() == RESEND_TOKEN.as_bytes())
+}

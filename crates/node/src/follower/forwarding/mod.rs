@@ -291,7 +291,12 @@ impl Forwarder {
             let batch = self.update_stream(key, context, |stream| {
                 let (upstream, transactions) =
                     stream.is_sendable().then(|| stream.start_batch(context))??;
-                Some(Batch { key, upstream, transactions, via: stream.route.format_header(own_id) })
+                Some(Batch {
+                    key,
+                    upstream,
+                    transactions,
+                    via: stream.route.format_header(own_id, stream.is_resending),
+                })
             });
             if batch.is_some() {
                 self.open_keys[usize::from(needs_reserve)].insert(key);

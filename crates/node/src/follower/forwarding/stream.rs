@@ -31,6 +31,9 @@ const MAX_DELAY_COUNT: usize = 8;
 const MIN_RESTART_DURATION: Duration = Duration::from_millis(250);
 /// An upstream may lie, so up to this many are asked for a transaction that they reject.
 const MAX_REJECTION_COUNT: usize = 3;
+/// An accepted transaction that upstreams reject holds back the later ones for this many blocks, unless it is evicted. It
+/// may depend on one that another stream is about to resend.
+const MAX_REJECTED_BLOCK_COUNT: u64 = 6;
 /// The memory of an entry beyond its encoding, and that of an empty stream.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 const STREAM_OVERHEAD_BYTES: usize = 1024;
@@ -66,6 +69,8 @@ pub struct Slot {
     waiter_count: usize,
     inserted_at_height: Height,
     is_evicted: bool,
+    /// Since when upstreams have rejected it, although it is accepted.
+    rejected_at_height: Option<Height>,
 }
 
 /// The reply to one command, of which the stream has taken a prefix.
@@ -98,6 +103,8 @@ pub struct Stream {
     answered_at: Instant,
     /// The entries of the batch that awaits its answer.
     open_batch: Vec<EntryId>,
+    /// Whether that batch asks the upstream to end it at a rejection.
+    pub is_resending: bool,
     /// Where the stream starts again after that answer.
     next_upstream: Option<usize>,
     started_at_height: Height,
@@ -124,6 +131,7 @@ impl Stream {
             answered_id: 0,
             answered_at: context.now,
             open_batch: Vec::new(),
+            is_resending: false,
             next_upstream: None,
             started_at_height: context.height,
             retry_at: None,
@@ -184,6 +192,7 @@ impl Stream {
             waiter_count: 0,
             inserted_at_height,
             is_evicted: false,
+            rejected_at_height: None,
         });
     }
 
@@ -310,24 +319,40 @@ impl Stream {
         let transactions: Vec<_>;
         (self.open_batch, transactions) =
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
+        let slots = self.slots.range(first_index..).take(transactions.len());
+        let is_abandoned = |slot: &Slot| {
+            slot.rejected_at_height.is_some_and(|height| height + MAX_REJECTED_BLOCK_COUNT <= context.height)
+        };
+        self.is_resending =
+            slots.clone().any(|slot| slot.delivery == Delivery::Accepted) && !slots.clone().any(is_abandoned);
         (!transactions.is_empty()).then_some((self.upstream, transactions))
     }
 
     pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
-        for (&entry_id, answer) in entry_ids.iter().zip(answers) {
+        let mut first_rejected_index = None;
+        for (index, (&entry_id, &answer)) in entry_ids.iter().zip(answers).enumerate() {
             let delivery = match answer {
                 Answer::Accepted => Delivery::Accepted,
                 Answer::Unknown => Delivery::Unknown,
                 Answer::Rejected | Answer::Overloaded | Answer::Unavailable => Delivery::Unsent,
             };
-            self.find_slot(entry_id).into_iter().for_each(|slot| slot.delivery = slot.delivery.max(delivery));
+            let Some(slot) = self.find_slot(entry_id) else { continue };
+            slot.delivery = slot.delivery.max(delivery);
+            if answer == Answer::Accepted {
+                slot.rejected_at_height = None;
+            } else if answer == Answer::Rejected && slot.delivery == Delivery::Accepted {
+                slot.rejected_at_height.get_or_insert(context.height);
+                first_rejected_index.get_or_insert(index);
+            }
         }
         // The upstream has passed an unknown entry on if it has accepted a later one.
         let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);
         let gap = answers.iter().enumerate().find(|&(index, answer)| match answer {
-            Answer::Accepted | Answer::Rejected => false,
+            Answer::Accepted => false,
+            // ORDER: the upstream lacks a transaction whose client was told that it is accepted.
+            Answer::Rejected => self.is_resending && Some(index) == first_rejected_index,
             Answer::Unknown => Some(index) > last_accepted,
             Answer::Overloaded | Answer::Unavailable => true,
         });
@@ -340,6 +365,10 @@ impl Stream {
                 self.end_all_requests(Refusal::Overloaded);
                 self.retry_at = Some(context.now + OVERLOAD_DELAY);
                 false
+            }
+            Some((_, Answer::Rejected)) => {
+                self.retry_at = Some(context.now + ROUND_DELAY);
+                true
             }
             Some(_) => {
                 self.end_requests(Refusal::NoUpstream, |request| {

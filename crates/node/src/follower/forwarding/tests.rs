@@ -226,7 +226,7 @@ fn transactions_of_the_validator_precede_those_of_the_follower_on_every_route() 
     fixture.submit(2..3);
     fixture.submit_from(CLIENT, "b", 3..4);
     assert_eq!(fixture.expect_batch(0, &[0, 1, 2]).key.client, CLIENT);
-    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a");
+    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a,resend");
 }
 
 #[test]
@@ -302,4 +302,19 @@ fn inherited_transactions_are_in_the_stream_of_each_client_that_sent_them() {
     fixture.forwarder = Forwarder::new(OWN_ID, pool, fixture.context);
     fixture.expect_batch(0, &[0, 1, 2]);
     fixture.expect_batch(0, &[0, 1, 2]);
+}
+
+#[test]
+fn rejected_resend_holds_back_the_later_entries_for_six_blocks() {
+    let mut fixture = Fixture::new(2, 0..2);
+    for (upstream, height, is_resend) in [(0, 1, true), (1, 6, true), (0, 7, false)] {
+        (fixture.context.height, fixture.context.now) =
+            (Height(height), fixture.context.now + Duration::from_secs(1));
+        fixture.forwarder.poll_timers(fixture.context);
+        let batch = fixture.expect_batch(upstream, &[0, 1]);
+        assert_eq!(batch.via.ends_with(",resend"), is_resend);
+        let answers = [Rejected, if is_resend { Unavailable } else { Accepted }];
+        fixture.forwarder.finish_batch(batch.key, &answers, fixture.context);
+    }
+    assert!(fixture.forwarder.start_batch(CONNECTION_LIMIT, fixture.context).is_none());
 }
