@@ -112,7 +112,7 @@ pub struct InitArguments {
     /// Instead of --share: set up a follower of the nodes with these API URLs, the nearest first.
     #[arg(long = "upstream", num_args = 1.., value_name = "URL", conflicts_with = "share")]
     upstreams: Vec<String>,
-    /// With --upstream: set up a validator of the genesis that has no share, because it missed `dkg`.
+    /// With --upstream: set up a validator of the genesis that has no share.key, because it missed `dkg` or lost the file.
     #[arg(long, requires = "upstreams")]
     without_share: bool,
     /// On a chain with an application: the file that `dkg` or `genesis` was given.
@@ -128,7 +128,7 @@ pub struct InitArguments {
 /// The options of `init` and `dkg`.
 #[derive(Args)]
 pub struct NodeArguments {
-    /// The directory for votes and blocks [default: DIR/data].
+    /// The directory for votes, blocks, and an application's state and results [default: DIR/data].
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
     /// The address that the peer listener binds [default: the port of the validator's genesis address].

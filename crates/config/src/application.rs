@@ -35,7 +35,7 @@ pub struct ApplicationConfig {
     pub command: Option<String>,
     /// The value of `{directory}` in `command`.
     pub state_dir: PathBuf,
-    /// Only an execution yields its results, so they must last as long as the application's state. A data directory need not.
+    /// Only an execution yields its results, so they must last as long as the application's state.
     pub results_dir: PathBuf,
     /// The default is what the application declares.
     pub max_pending_checks: Option<usize>,
@@ -111,6 +111,15 @@ impl ApplicationConfig {
     pub(crate) fn resolve_address(&mut self, directory: &Path) {
         if let Some(path) = self.address.strip_prefix("unix://").filter(|path| !path.is_empty()) {
             self.address = format!("unix://{}", directory.join(path).display());
+        }
+    }
+
+    /// Both growing directories move together, so that the loss of a disk leaves no state without its results. They stay
+    /// in the node's `directory` if a lost configuration has used either there.
+    pub(crate) fn use_data_disk(&mut self, directory: &Path, data_directory: &Path) {
+        let paths = [&mut self.state_dir, &mut self.results_dir];
+        if paths.iter().all(|path| !directory.join(path).is_dir()) {
+            paths.into_iter().for_each(|path| *path = data_directory.join(&*path));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::{
     address::derive_listen_address,
     file::{SECRET_MODE, check_absent, create_file},
     genesis::{check_chain_id, check_possession},
-    keys::{TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
+    keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
     read_genesis, read_roster,
     setup::{install_genesis, set_data_directory},
 };
@@ -44,12 +44,12 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     let mut config = NodeConfig::for_follower(genesis.chain_id, options.upstreams.clone());
     config.api.address = options.api_address.unwrap_or(config.api.address);
     config.listen_address = options.listen_address;
+    config.application = options.application.clone();
     set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
     let vote_path = directory.join(VOTE_KEY_FILE);
     if vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })? {
         tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, options, &genesis))?;
     }
-    config.application = options.application.clone();
     config.check(&genesis).map_err(Error::Invalid)?;
     config
         .application
@@ -68,20 +68,28 @@ fn add_keys(config: &mut NodeConfig, options: &FollowerOptions, genesis: &Genesi
     let directory = &options.directory;
     let vote_path = directory.join(VOTE_KEY_FILE);
     let vote_key = Keys::read(&vote_path, &directory.join(TRANSPORT_KEY_FILE))?.vote_secret.get_public_key();
-    if let Some(entry) =
-        genesis.validators.iter().find(|entry| entry.vote_key == vote_key && !options.is_without_share)
+    (config.vote_key, config.transport_key) = (Some(VOTE_KEY_FILE.into()), Some(TRANSPORT_KEY_FILE.into()));
+    // A validator that has run here, and has no share file, needs none after a change has dealt new shares.
+    let has_lost_share =
+        directory.join(config.get_floor_path()).exists() && !directory.join(SHARE_KEY_FILE).exists();
+    if let Some(entry) = genesis.validators.iter().find(|entry| entry.vote_key == vote_key)
+        && !(options.is_without_share || has_lost_share)
     {
         let cause = format!(
-            "this is the key of validator {} of the genesis: pass --share, or use another directory for a follower",
+            "this is the key of validator {} of the genesis: pass --share, or --without-share if it has no \
+             share.key, or use another directory for a follower",
             entry.index
         );
         return Err(Error::reject_file(&vote_path, cause));
     }
     if config.listen_address.is_none() {
-        let roster = read_roster(&[directory.join(ROSTER_ENTRY_FILE)])?;
+        let entry_path = directory.join(ROSTER_ENTRY_FILE);
+        if !entry_path.exists() {
+            return Err(Error::reject_file(&entry_path, "the file is missing: pass --listen-address"));
+        }
+        let roster = read_roster(&[entry_path])?;
         config.listen_address = roster.first().map(|entry| derive_listen_address(&entry.address));
     }
-    (config.vote_key, config.transport_key) = (Some(VOTE_KEY_FILE.into()), Some(TRANSPORT_KEY_FILE.into()));
     Ok(())
 }
 

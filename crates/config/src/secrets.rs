@@ -62,6 +62,15 @@ fn get_record_path(vote_path: &Path) -> PathBuf {
     vote_path.with_added_extension("erased")
 }
 
+/// For a key directory that is read-only or full. The name has the transport key, because operators copy data directories
+/// to other nodes.
+fn get_fallback_record_path(config: &NodeConfig) -> Result<PathBuf> {
+    let transport_path = config.transport_key.as_deref().expect("only a node with keys erases them");
+    let transport_key =
+        run_and_erase_stack(|| read_transport_secret(transport_path).map(|secret| secret.get_public_key()))?;
+    Ok(config.data_dir.join(format!("keys-{transport_key:.16}.erased")))
+}
+
 impl NodeKeys {
     /// Returns `None` for a follower without keys.
     pub fn read(config: &NodeConfig) -> Result<Option<Self>> {
@@ -73,7 +82,6 @@ impl NodeKeys {
         else {
             return Ok(None);
         };
-        let record_path = get_record_path(vote_path);
         let (vote_key, secrets) = match read_vote_secret(vote_path) {
             Ok(vote_secret) => {
                 let share_file = config.share_key.as_deref().and_then(|path| ShareFile::read(path).ok());
@@ -88,8 +96,12 @@ impl NodeKeys {
                     }),
                 )
             }
-            Err(_) if record_path.exists() => (read_json::<ErasureRecord>(&record_path)?.vote_key, None),
-            Err(error) => return Err(error),
+            Err(error) => {
+                let record_paths = [get_record_path(vote_path)].into_iter();
+                let record_path =
+                    record_paths.chain(get_fallback_record_path(config)).find(|path| path.exists());
+                (read_json::<ErasureRecord>(&record_path.ok_or(error)?)?.vote_key, None)
+            }
         };
         Ok(Some(Self { vote_key, transport_secret: read_transport_secret(transport_path)?, secrets }))
     }
@@ -110,15 +122,19 @@ pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey, handles: &KeyHandles
             run_and_erase_stack(|| ShareFile::read(path).map(is_own))
         })
     });
-    for path in vote_paths.iter().filter(|path| path.exists()) {
-        replace_json(&get_record_path(path), &ErasureRecord { vote_key })?;
-    }
-    let key_paths = Vec::from_iter(share_paths.chain(vote_paths));
+    let record = ErasureRecord { vote_key };
+    let recorded = try_all(vote_paths.iter().filter(|path| path.exists()), |path| {
+        replace_json(&get_record_path(path), &record)
+    })
+    .or_else(|_| replace_json(&get_fallback_record_path(config)?, &record));
+    // Without a record, the vote key stays for the next start, which repeats the erasure.
+    let key_paths = Vec::from_iter(share_paths.chain(vote_paths.into_iter().filter(|_| recorded.is_ok())));
     // A command writes its temporary file beside the target of a link.
     let targets = Vec::from_iter(key_paths.iter().filter_map(|path| path.canonicalize().ok()));
     let directories = key_paths.iter().chain(&targets).filter_map(|path| path.parent());
     let sealed_paths = list_paths(&config.data_dir, |name| name.ends_with(".share"));
-    try_all(BTreeSet::from_iter(directories), erase_leftovers)
+    recorded
+        .and(try_all(BTreeSet::from_iter(directories), erase_leftovers))
         .and(sealed_paths.and_then(|paths| try_all(paths, |path| erase_file(&path))))
         .and(try_all(&key_paths, |path| erase_file(path)))
 }

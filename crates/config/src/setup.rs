@@ -11,10 +11,10 @@ use std::{
 };
 
 use tiercert_crypto::{BlsScheme, ShareSecret, run_and_erase_stack};
-use tiercert_types::{Genesis, ValidatorIndex};
+use tiercert_types::{Genesis, GenesisValidator, ValidatorIndex};
 
 use crate::{
-    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, NodeKeys, Result,
+    ApplicationConfig, CONFIG_FILE, DATA_DIRECTORY, Error, Keys, NodeConfig, NodeKeys, Result,
     address::derive_listen_address,
     file::{PUBLIC_MODE, SECRET_MODE, create_file, create_unsynced_files, encode_json},
     genesis::{check_chain_id, check_possession, check_public_keys},
@@ -108,7 +108,7 @@ fn read_share_and_load_secrets(config: NodeConfig, genesis: Arc<Genesis>) -> Res
     load_secrets(config, genesis, share.share_secret)
 }
 
-/// Applies the option `--data-dir` of a node in `directory`.
+/// Applies the option `--data-dir` of a node in `directory`. `config` must have its application already.
 pub(crate) fn set_data_directory(
     config: &mut NodeConfig,
     directory: &Path,
@@ -117,8 +117,14 @@ pub(crate) fn set_data_directory(
     if let Some(path) = data_dir {
         config.data_dir = std::path::absolute(path).map_err(|cause| Error::reject_file(path, cause))?;
     }
-    if std::path::absolute(directory).is_ok_and(|directory| directory.starts_with(&config.data_dir)) {
+    let directory = std::path::absolute(directory).map_err(|cause| Error::reject_file(directory, cause))?;
+    if directory.starts_with(&config.data_dir) {
         return Err(Error::reject_file(&config.data_dir, "the data directory must not contain the keys"));
+    }
+    if let Some(application) = &mut config.application
+        && directory.join(&config.data_dir) != directory.join(DATA_DIRECTORY)
+    {
+        application.use_data_disk(&directory, &config.data_dir);
     }
     Ok(())
 }
@@ -155,8 +161,8 @@ pub(crate) fn prepare_config(options: &InitOptions, genesis: &Genesis, index: u3
         .unwrap_or_else(|| derive_listen_address(&genesis.validators[index as usize].address));
     let mut config = NodeConfig::new(index, genesis.chain_id, listen_address);
     config.api.address = options.api_address.unwrap_or(config.api.address);
-    set_data_directory(&mut config, &options.directory, options.data_dir.as_deref())?;
     config.application = options.application.clone();
+    set_data_directory(&mut config, &options.directory, options.data_dir.as_deref())?;
     config.check(genesis).map_err(Error::Invalid)?;
     Ok(config)
 }
@@ -186,7 +192,13 @@ fn check_and_install(
         share_key: Some(options.share.clone()),
         ..resolved.clone()
     };
-    load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
+    if share.is_initialized && has_replaced_transport_key(&source_config, entry, &share.share_secret)? {
+        tracing::warn!(
+            "transport.key is not that of the genesis: this validator votes only in epochs that list it"
+        );
+    } else {
+        load_secrets(source_config, genesis.clone(), share.share_secret.clone())?;
+    }
     check_chain_id(&genesis)
         .and_then(|()| check_possession(&genesis))
         // A running chain with another validator's invalid key must not keep this one from its configuration.
@@ -215,6 +227,20 @@ fn check_and_install(
         index: entry.index,
         is_first_log_written: is_first,
     })
+}
+
+/// Whether the transport key of `config` is the only secret that differs from `entry`, as after a change that replaced it.
+fn has_replaced_transport_key(
+    config: &NodeConfig,
+    entry: &GenesisValidator,
+    share: &ShareSecret,
+) -> Result<bool> {
+    let (vote_path, transport_path) =
+        config.vote_key.as_ref().zip(config.transport_key.as_ref()).expect("a validator has keys");
+    let Keys { vote_secret, transport_secret } = Keys::read(vote_path, transport_path)?;
+    Ok(Some(transport_secret.get_public_key()) != entry.transport_key
+        && vote_secret.get_public_key() == entry.vote_key
+        && share.get_public_keys() == entry.share_keys)
 }
 
 /// Creates `directory` with all files of a validator of a development genesis that the caller has just created.

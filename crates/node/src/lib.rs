@@ -86,11 +86,14 @@ pub fn run(config_path: &Path) -> Result<()> {
     let (identity, secrets) = keys.map(|keys| ((keys.vote_key, keys.transport_secret), keys.secrets)).unzip();
     let vote_key = identity.as_ref().map(|(vote_key, _)| *vote_key);
     let mut store = open_store(&config, &genesis, vote_key)?;
-    // Without upstreams, nothing could show that a later epoch has replaced the key.
-    if let Some(error) =
-        genesis_key_error.filter(|_| store.durable_state.epoch == Epoch::ZERO && upstreams.is_empty())
-    {
-        return Err(error.into());
+    if let Some(error) = genesis_key_error.filter(|_| store.durable_state.epoch == Epoch::ZERO) {
+        // The epoch of a lost or copied log is only a lower bound, and upstreams may lead to a change of the key.
+        if !(store.durable_state.is_lost || store.durable_state.is_copy) && upstreams.is_empty() {
+            return Err(error.into());
+        }
+        tracing::warn!(
+            "this validator cannot take its full part until an epoch has replaced this key: {error}"
+        );
     }
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;

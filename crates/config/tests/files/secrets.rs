@@ -92,3 +92,24 @@ fn only_its_owner_reads_a_configuration_and_no_error_quotes_its_urls() {
         assert!(!error.contains("secret"), "{error}");
     }
 }
+
+#[test]
+fn erasure_is_recorded_in_the_data_directory_if_the_key_directory_refuses_that() {
+    let ceremony = Ceremony::new();
+    let config = initialize_validator(&ceremony.get_init_options(0)).unwrap().config;
+    let vote_key = NodeKeys::read(&config).unwrap().unwrap().vote_key;
+    let (record_path, share_path) =
+        (ceremony.get_path("0/vote.key.erased"), config.data_dir.join("ceremony-1.share"));
+    fs::write(&share_path, "sealed").unwrap();
+    // No rename replaces a directory, also for root.
+    fs::create_dir(&record_path).unwrap();
+    erase_keys(&config, vote_key, &KeyHandles::default()).unwrap();
+    fs::remove_dir(&record_path).unwrap();
+    assert!(!share_path.exists() && !ceremony.get_path("0/vote.key").exists());
+    let keys = NodeKeys::read(&config).unwrap().unwrap();
+    assert!(keys.vote_key == vote_key && keys.secrets.is_none());
+
+    // A copy of the data directory excuses no other node's missing key.
+    let other_config = NodeConfig { transport_key: Some(ceremony.get_path("1/transport.key")), ..config };
+    assert!(NodeKeys::read(&other_config).is_err());
+}

@@ -2,12 +2,13 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use serde_json::json;
 use tiercert_config::{
-    EntryLabels, InitOptions, generate_keys, initialize_validator, load_validator, mark_log_current,
-    mark_log_restored, read_genesis, read_roster,
+    ApplicationConfig, ApplicationGenesisFile, ChainSettings, EntryLabels, FollowerOptions, InitOptions,
+    NodeConfig, create_genesis, generate_keys, initialize_follower, initialize_validator, load_validator,
+    mark_log_current, mark_log_restored, read_genesis, read_roster, write_dealing,
 };
 use tiercert_types::{Bitmap, ByteArray, DurableState, Record, SavedCertificate};
 
-use crate::{Ceremony, assert_refused, edit_json, edit_text};
+use crate::{Ceremony, assert_refused, create_settings, edit_json, edit_text};
 
 /// Returns a ceremony in which validator 1 is initialized, and the path of its configuration.
 pub fn initialize_one() -> (Ceremony, PathBuf) {
@@ -292,4 +293,68 @@ fn an_error_in_a_key_file_does_not_quote_the_secret() {
     let secret = fs::read_to_string(&path).unwrap().split('"').nth(3).unwrap().to_owned();
     fs::write(&path, format!("{secret:?}")).unwrap();
     assert!(!assert_refused(load_validator(&config_path), "not a valid vote key file").contains(&secret));
+}
+
+#[test]
+fn application_grows_on_the_data_disk_unless_it_has_used_the_key_directory() {
+    let ceremony = Ceremony::new();
+    let genesis_path = ceremony.get_path("app.json");
+    fs::write(&genesis_path, r#"{"chain_id": "test"}"#).unwrap();
+    let application = Some(ApplicationGenesisFile::read(&genesis_path).unwrap().build_settings());
+    let roster = read_roster(&ceremony.get_entry_paths()).unwrap();
+    let (genesis, shares) =
+        create_genesis(roster, ChainSettings { application, ..create_settings() }, None).unwrap();
+    fs::remove_dir_all(ceremony.get_path("dealer")).unwrap();
+    write_dealing(&ceremony.get_path("dealer"), &genesis, shares).unwrap();
+    fs::create_dir(ceremony.get_path("1/results")).unwrap();
+    for (index, expected_directory) in [(0, "disk-0"), (1, "1")] {
+        let options = InitOptions {
+            data_dir: Some(ceremony.get_path(&format!("disk-{index}"))),
+            application: Some(ApplicationConfig { genesis: genesis_path.clone(), ..Default::default() }),
+            ..ceremony.get_init_options(index)
+        };
+        initialize_validator(&options).unwrap();
+        let application =
+            NodeConfig::read(&options.directory.join("config.toml")).unwrap().application.unwrap();
+        assert_eq!(
+            [application.state_dir, application.results_dir],
+            ["application", "results"].map(|name| ceremony.get_path(expected_directory).join(name))
+        );
+    }
+}
+
+#[test]
+fn init_rewrites_a_lost_configuration_after_the_transport_key_or_the_share_was_replaced() {
+    let (ceremony, config_path) = initialize_one();
+    let options = InitOptions { share: ceremony.get_path("1/share.key"), ..ceremony.get_init_options(1) };
+    for index in [1, 2] {
+        fs::copy(ceremony.get_path("0/transport.key"), ceremony.get_path(&format!("{index}/transport.key")))
+            .unwrap();
+    }
+    assert_refused(initialize_validator(&ceremony.get_init_options(2)), "does not match the transport_key");
+    fs::remove_file(&config_path).unwrap();
+    assert!(!initialize_validator(&options).unwrap().is_first_log_written);
+
+    fs::remove_file(&config_path).unwrap();
+    fs::write(ceremony.get_path("1/vote.key.floor"), "").unwrap();
+    let follower_options = FollowerOptions {
+        directory: options.directory,
+        genesis: options.genesis,
+        upstreams: vec!["http://127.0.0.1:1".into()],
+        is_without_share: false,
+        data_dir: None,
+        listen_address: None,
+        api_address: None,
+        application: None,
+    };
+    assert_refused(initialize_follower(&follower_options), "pass --share, or --without-share");
+    fs::remove_file(&options.share).unwrap();
+    assert!(initialize_follower(&follower_options).unwrap().vote_key.is_some());
+}
+
+#[test]
+fn backup_in_the_manual_covers_the_application_genesis() {
+    let page = include_str!("../../../../docs/recovery.md");
+    let paragraph = page.split("\n\n").find(|paragraph| paragraph.starts_with("Back up")).unwrap();
+    assert!(paragraph.contains(&format!("`{}`", tiercert_config::APPLICATION_GENESIS_FILE)));
 }
