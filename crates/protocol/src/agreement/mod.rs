@@ -337,7 +337,11 @@ impl Agreement {
         }
         if let Some(valid_block) = self.view_state.valid_block.clone() {
             self.pacemaker.record_vote(chain, context);
-            chain.insert_block(valid_block.get_block());
+            let block = valid_block.get_block();
+            if let Some((next, _)) = chain.next_epoch.as_mut().zip(block.commitments.get_next_epoch_hash()) {
+                next.record_attempt(block.header.get_height());
+            }
+            chain.insert_block(block);
             self.dispatch(Event::Proposal(valid_block), chain, log);
         }
     }

@@ -220,7 +220,7 @@ impl Chain {
     pub fn select_kind(&self, parent: &Block) -> BlockKind {
         match (parent.commitments.kind, &self.next_epoch) {
             (BlockKind::Last { .. } | BlockKind::Closing, _) => BlockKind::Closing,
-            (_, Some(next)) if next.is_due(self.get_preliminary_height()) => {
+            (_, Some(next)) if next.is_due(self.get_preliminary_height(), parent.header.get_height() + 1) => {
                 BlockKind::Last { next_epoch_hash: next.get_hash() }
             }
             _ => BlockKind::Regular,

@@ -3,12 +3,13 @@
 use tiercert_consensus::Metadata;
 use tiercert_crypto::Scheme;
 use tiercert_protocol::{
-    AnswerGroup, BlockId, Condition, Fact, Message, NoncePath, Proposal, Scope, SurveyOptions, SurveyStep,
+    AnswerGroup, BlockId, Condition, Fact, Input, Message, NextEpoch, NoncePath, Proposal, Scope,
+    SurveyOptions, SurveyStep,
 };
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{
-    Aggregate, Bitmap, Block, BlockKind, Certificate, Commitments, Epoch, Header, Height, Level, Parameters,
-    Statement, View, VoteLogState,
+    Aggregate, Bitmap, Block, BlockKind, Certificate, Commitments, Epoch, EpochInfo, Header, Height, Level,
+    Parameters, Statement, View, VoteLogState,
 };
 
 use crate::{epochs::wait_for_epoch, signed_input::derive_scheme, support::*};
@@ -240,4 +241,30 @@ fn validator_with_slow_syncs_enters_the_next_epoch_only_with_a_synced_last_block
     let last_height = simulation.get_chain().iter().filter(|block| block.header.epoch == 0).count();
     assert!(simulation.get_stored_height(0) >= Height(last_height as u64));
     simulation.finish()
+}
+
+#[test]
+fn change_that_too_few_voters_know_leaves_the_block_rate() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let info = EpochInfo { epoch: Epoch(1), ..simulation.get_genesis().into() };
+    let next = NextEpoch::new(info.into(), Height(simulation.get_chain().len() as u64));
+    [0, 1].into_iter().for_each(|process| simulation.inject_input(process, Input::NextEpoch(next.clone())));
+    simulation.run_for(30 * SECOND)?;
+    let first_count = simulation.get_chain().len();
+    let last_views = record_messages(&mut simulation, |_, message| match message {
+        Message::Stripes { proposal, .. } => proposal
+            .header
+            .open_metadata(&proposal.metadata)
+            .ok()?
+            .get_next_epoch_hash()
+            .map(|_| proposal.header.view),
+        _ => None,
+    });
+    simulation.run_for(100 * SECOND)?;
+    let block_count = simulation.get_chain().len() - first_count;
+    println!("{block_count} blocks");
+    assert!(block_count >= 180, "{block_count} blocks in 200 slots");
+    let last_views = last_views.borrow();
+    assert!(last_views.first() < last_views.last(), "the handover is not tried again");
+    Ok(())
 }
