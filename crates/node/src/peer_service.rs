@@ -142,12 +142,11 @@ impl PeerService {
         }
     }
 
-    /// Takes whether the validator has stored no block since the last call.
+    /// Takes whether the validator has stored no block since the last call. Connected members do not show that its epoch
+    /// is the present one, since they may be as far behind.
     pub fn update_guests(&mut self, is_stalled: bool) {
-        let connected_count =
-            iter_ids(&self.current).filter(|&peer| self.network.get_peer_versions(peer).is_some()).count();
         let previous_guests = self.others.guests.clone();
-        if is_stalled && connected_count + 1 < self.current.get_threshold() {
+        if is_stalled {
             self.others.add_guest(self.network.list_unlisted_callers());
         } else {
             self.others.guests.clear();

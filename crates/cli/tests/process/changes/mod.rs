@@ -387,3 +387,31 @@ fn chain_of_release_0_4_0_opens_and_doubles_under_a_subscriber() {
     let proof = serde_json::from_slice(&fs::read(chain.workspace.get_path("proof.json")).unwrap()).unwrap();
     crate::support::assert_retained(&chain.get_url(7), &proof);
 }
+
+#[test]
+fn validator_with_an_empty_disk_needs_no_key_that_a_change_has_replaced() {
+    let mut chain = Chain::start();
+    chain.change_members(&[0, 1, 2, 3], "--refresh-shares");
+    chain.kill_nodes(&[3]);
+    chain.run_program("rm -r node-3/share.key node-3/data");
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.assert_share_is_used(3);
+}
+
+#[test]
+fn quorum_of_the_genesis_with_empty_disks_learns_the_present_epoch() {
+    let (mut chain, lost_nodes) = (Chain::start(), [0, 1, 2]);
+    chain.start_joiners(&[4]);
+    chain.change_members(&[0, 1, 2, 4], "");
+    chain.kill_nodes(&[0, 1, 2, 3, 4]);
+    chain.run_program("rm -r node-0/data node-1/data node-2/data");
+    chain.spawn_nodes(&lost_nodes);
+    for node in lost_nodes {
+        wait_for("the halt in epoch 0", || chain.read_log(node).contains("finality is halted").then_some(()));
+    }
+    chain.spawn_nodes(&[4]);
+    lost_nodes
+        .into_iter()
+        .for_each(|node| _ = wait_for_status(&chain.get_url(node), |status| status.epoch == 1));
+}
