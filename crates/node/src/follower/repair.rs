@@ -2,11 +2,13 @@
 
 use std::{
     convert::Infallible,
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use tiercert_client::Failure;
 use tiercert_config::NodeConfig;
 use tiercert_protocol::follower::EpochVerifier;
 use tiercert_storage::Reader;
@@ -42,6 +44,20 @@ impl StallDetector {
         self.progress.take_if(|(height, _)| *height != tip_height);
         let (_, seen_at) = *self.progress.get_or_insert((tip_height, now));
         seen_at + self.stall_duration <= now
+    }
+}
+
+/// Returns where to continue after `error` at the first of `heights`. The length of most gaps is unknown. A random height
+/// halves what is left behind them on average, and costs one request for each attempt.
+fn select_resume_height(error: &anyhow::Error, heights: &RangeInclusive<Height>) -> Option<Height> {
+    let later_heights = heights.start().0 + 1..=heights.end().0;
+    match error.downcast_ref() {
+        _ if later_heights.is_empty() || error.is::<tokio::time::error::Elapsed>() => None,
+        Some(Failure::Connection(_) | Failure::Timeout) => None,
+        Some(&Failure::Pruned { earliest_height }) => {
+            later_heights.contains(&earliest_height).then_some(Height(earliest_height))
+        }
+        _ => Some(Height(rand::random_range(later_heights))),
     }
 }
 
@@ -82,7 +98,16 @@ impl Repairer {
             if result.as_ref().is_err_and(|error| error.is::<tokio::time::error::Elapsed>()) {
                 break;
             }
-            result = self.repair_blocks(upstream, *range.start(), *range.end()).await.and(result);
+            result = self.repair_range(upstream, range).await.and(result);
+        }
+        result
+    }
+
+    /// A height that the upstream lacks ends its stream, so a second one begins above that height.
+    async fn repair_range(&self, upstream: usize, mut heights: RangeInclusive<Height>) -> Result<()> {
+        let result = self.repair_blocks(upstream, &mut heights).await;
+        if let Some(height) = result.as_ref().err().and_then(|error| select_resume_height(error, &heights)) {
+            self.repair_blocks(upstream, &mut (height..=*heights.end())).await?;
         }
         result
     }
@@ -159,7 +184,9 @@ impl Repairer {
         }
     }
 
-    async fn repair_blocks(&self, upstream: usize, from_height: Height, to_height: Height) -> Result<()> {
+    /// Removes the repaired ones from `heights`.
+    async fn repair_blocks(&self, upstream: usize, heights: &mut RangeInclusive<Height>) -> Result<()> {
+        let (from_height, to_height) = heights.clone().into_inner();
         let request =
             StreamRequest { from_height, to_height: Some(to_height), epoch: self.reader.get_epoch() };
         let (mut stream, mut verifier) = (self.open_stream(upstream, request), None::<EpochVerifier>);
@@ -174,6 +201,7 @@ impl Repairer {
             let current = verifier.insert(current.map_or_else(|| self.load_verifier(epoch), Ok)?);
             current.verify_block(block, preliminary, Some(full))?;
             self.report(Completion::Repair(record)).await?;
+            *heights = height + 1..=to_height;
         }
         Ok(())
     }
@@ -182,6 +210,17 @@ impl Repairer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repair_resumes_above_a_height_that_the_upstream_lacks() {
+        let select_height =
+            |failure: Failure, last| select_resume_height(&failure.into(), &(Height(5)..=Height(last)));
+        let pruned = || Failure::Pruned { earliest_height: 40 };
+        assert_eq!([90, 39].map(|last| select_height(pruned(), last)), [Some(Height(40)), None]);
+        let damaged = || Failure::Refused { code: "syncing".into(), message: String::new() };
+        assert_eq!([6, 5].map(|last| select_height(damaged(), last)), [Some(Height(6)), None]);
+        assert_eq!(select_height(Failure::Timeout, 90), None);
+    }
 
     #[test]
     fn validator_is_stalled_only_after_two_block_intervals() {
