@@ -107,6 +107,8 @@ pub struct Drain {
     saved_height: Counter,
     /// The monotonic time of the next request of [`Self::pull_certificates`].
     pull_at_us: u64,
+    /// The same for [`Self::request_survey`].
+    survey_at_us: u64,
     /// The peers to which the present drain was announced.
     informed_peers: BTreeSet<ValidatorIndex>,
     /// To the trials of peers.
@@ -313,6 +315,9 @@ impl Drain {
         if !matches!(phase, Phase::Releasing { .. }) {
             self.pull_certificates(chain, context, outbox);
         }
+        if let Phase::Trial { .. } = phase {
+            self.request_survey(service.surveys, context, outbox);
+        }
         match self.advance_phase(phase, service, chain, context, outbox) {
             Ok(next) => {
                 (self.phase, outbox.is_silent) = (Some(next), !matches!(next, Phase::Releasing { .. }));
@@ -345,6 +350,19 @@ impl Drain {
             saved_height: chain.get_highest_saved(),
         };
         outbox.send(aggregators.choose(&mut context.create_rng(0)), Message::Progress(progress));
+    }
+
+    /// Only a survey shows which attesters have an application. The usual ones pass through gatherers of this validator's
+    /// region and shard, which may all be silent.
+    fn request_survey(&mut self, surveys: &Surveys, context: &Context, outbox: &mut Outbox) {
+        if self.next_quorum.is_some()
+            && context.config.initial_app_height.is_some()
+            && (is_region_inactive(context.config.region, context) || surveys.is_overdue(context))
+            && outbox.timers.poll(self.survey_at_us)
+        {
+            self.survey_at_us = outbox.timers.start(context.timeouts.survey_period_us);
+            surveys.request_flat_survey(context, outbox);
+        }
     }
 
     fn check_progress(

@@ -44,7 +44,9 @@ use crate::{
     chain::Chain,
     config::Config,
     keys::{Signer, Verifier},
-    message::{AnswerGroup, Condition, Fact, NoncePath, Scope, SurveyStep},
+    message::{
+        AnswerGroup, Condition, Fact, Message, NoncePath, RequestKind, Scope, SurveyOptions, SurveyStep,
+    },
     nonce::NonceKey,
     overlay::{context::Context, outbox::Outbox},
 };
@@ -112,6 +114,24 @@ impl Surveys {
     /// The voters that may not reach all others, each with the most that it does not reach.
     pub fn iter_unreached_counts(&self) -> impl Iterator<Item = (ValidatorIndex, usize)> {
         self.requester.voters.iter_unreached_counts()
+    }
+
+    pub fn is_overdue(&self, context: &Context) -> bool {
+        self.requester.voters.is_overdue(context)
+    }
+
+    /// Requests a survey whose origin calls each validator itself, from an active peer that serves one now.
+    pub fn request_flat_survey(&self, context: &Context, outbox: &mut Outbox) {
+        let (term, roles) = (context.now.wall_us / tree::get_period_us(context), context.get_current_roles());
+        let origins =
+            [term, term + 1, term.saturating_sub(1)].map(|term| tree::get_flat_origin(term, &context.config));
+        let origin = origins
+            .into_iter()
+            .find(|&origin| origin != context.config.index && roles.active.contains(origin));
+        let options =
+            SurveyOptions { timeout_us: self.pings.get_timeout_us(context), ..SurveyOptions::default() };
+        let step = SurveyStep::Request { kind: RequestKind::Flat, options };
+        outbox.send(origin, Message::Survey { step, certificates: Vec::new() });
     }
 
     /// Whether the latest result names t running validators. That is not verified.

@@ -95,3 +95,15 @@ fn member_without_application_counts_as_absent_before_and_after_its_attestation(
     }
     Ok(())
 }
+
+#[test]
+fn validator_that_is_alone_in_its_region_learns_which_attesters_have_an_application() -> TestResult {
+    let regions = vec![0, 1, 2, 1, 2, 1, 2];
+    let config = Config { initial_app_height: Some(100), regions, ..Config::new(7) };
+    for (stopped_application, expected) in [(None, Ok(())), (Some(3), AT_RISK)] {
+        let mut operator = start_operator_with_config(config.clone(), &[8], &[8], CURRENT_HEIGHT)?;
+        stop_applications(&mut operator.simulation, stopped_application);
+        assert_eq!(operator.drain_validator(0)?, expected);
+    }
+    Ok(())
+}
