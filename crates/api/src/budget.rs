@@ -12,7 +12,7 @@ use crate::error::{ErrorCode, Result};
 pub(crate) struct Budget {
     /// What is counted, for the message of a refusal.
     unit: &'static str,
-    capacity: usize,
+    capacity: AtomicUsize,
     used: AtomicUsize,
 }
 
@@ -24,11 +24,16 @@ pub(crate) struct Reservation {
 
 impl Budget {
     pub fn new(unit: &'static str, capacity: usize) -> Arc<Self> {
-        Arc::new(Self { unit, capacity, used: AtomicUsize::new(0) })
+        Arc::new(Self { unit, capacity: capacity.into(), used: AtomicUsize::new(0) })
     }
 
     pub fn get_capacity(&self) -> usize {
-        self.capacity
+        self.capacity.load(Relaxed)
+    }
+
+    /// The reservations stay, also above `capacity`.
+    pub fn set_capacity(&self, capacity: usize) {
+        self.capacity.store(capacity, Relaxed);
     }
 
     pub fn get_used(&self) -> usize {
@@ -45,7 +50,8 @@ impl Budget {
 impl Reservation {
     pub fn grow(&mut self, amount: usize) -> Result<()> {
         let Budget { unit, capacity, used } = &*self.budget;
-        let add = |used: usize| used.checked_add(amount).filter(|total| total <= capacity);
+        let capacity = capacity.load(Relaxed);
+        let add = |used: usize| used.checked_add(amount).filter(|&total| total <= capacity);
         if used.fetch_update(Relaxed, Relaxed, add).is_err() {
             let message = format!("the validator is at its limit of {capacity} {unit}");
             return Err(ErrorCode::Overloaded.with_message(message));

@@ -14,6 +14,7 @@ mod client_budget;
 mod clock;
 mod command;
 mod connection;
+mod descriptors;
 mod documents;
 mod error;
 mod forwarded;
@@ -50,9 +51,9 @@ mod waits;
 
 pub use application::ApplicationHost;
 pub use command::{Command, Outcomes};
+pub use descriptors::{DescriptorBudget, Descriptors};
 pub use ledger::Ledger;
 pub use retention::{CeremonyStore, PruningLimit};
 pub use server::serve;
-pub use state::count_spare_descriptors;
 pub use steady_clock::SteadyInstant;
 pub use tiercert_types::{Limits, Outcome, Submission};

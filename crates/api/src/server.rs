@@ -28,6 +28,7 @@ use crate::{
     application::ApplicationHost,
     command::Command,
     connection::{Connection, handle_request},
+    descriptors::Descriptors,
     forwarded::{find_forwarded_address, is_trusted},
     http2::{BUFFER_BYTES, serve_http2},
     jobs::REQUEST_CLIENT,
@@ -50,7 +51,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 ///
 /// Run it on a runtime other than the protocol's, with I/O and timers enabled. Fails only if `listener` is unusable.
 pub async fn serve(
-    listener: std::net::TcpListener,
+    (listener, descriptors): (std::net::TcpListener, Arc<Descriptors>),
     ledger: Arc<Ledger>,
     application: Option<Arc<ApplicationHost>>,
     commands: mpsc::Sender<Command>,
@@ -61,11 +62,17 @@ pub async fn serve(
     listener.set_nonblocking(true)?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     let listener = TcpListener::from_std(listener)?;
-    let api = Arc::new(ApiState::new(ledger, application, commands, limits));
+    let api = Arc::new(ApiState::new(
+        ledger,
+        application,
+        commands,
+        limits,
+        descriptors.compute_budget().client_count,
+    ));
     let mut server = Server::new(api.clone(), trusted_proxies.into());
     let run = async {
         tokio::select! {
-            () = server.accept_connections(listener) => {}
+            () = server.accept_connections(listener, &descriptors) => {}
             _ = shutdown => {}
         }
         api.ledger.begin_shutdown();
@@ -108,15 +115,15 @@ impl Server {
     }
 
     /// Never returns. Sets no timer while there is no connection.
-    async fn accept_connections(&mut self, listener: TcpListener) {
+    async fn accept_connections(&mut self, listener: TcpListener, descriptors: &Descriptors) {
         let api = self.api.clone();
         let limits = &api.limits;
         let shortest_timeout_ms = limits.io_timeout_ms.min(limits.idle_timeout_ms);
         let sweep_interval = Duration::from_millis((shortest_timeout_ms / 4).clamp(10, 2500));
-        let socket_limit = self.api.connections.get_capacity().saturating_add(MAX_OVERFLOW_CONNECTIONS);
         let mut next_sweep = Instant::now();
         let mut exhaustion = pin!(wait_for_exhaustion(&api));
         loop {
+            let socket_limit = self.api.connections.get_capacity().saturating_add(MAX_OVERFLOW_CONNECTIONS);
             let can_accept = self.tasks.len() < socket_limit;
             tokio::select! {
                 accepted = listener.accept(), if can_accept => match accepted {
@@ -131,6 +138,7 @@ impl Server {
                     self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
                 }
                 () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
+                () = descriptors.changed.notified() => self.set_connection_limit(descriptors.compute_budget().client_count),
                 () = api.connection_memory.exhausted.notified() => {
                     // No socket is read meanwhile, and the streams that are reset release their memory.
                     self.evict_matching_connections(Connection::end_stalled_transfers);
@@ -222,6 +230,20 @@ impl Server {
             self.api.eviction_count.inc();
             self.close_connection(id);
         }
+    }
+
+    /// Closes the connections that a lower `limit` excludes, the idle ones first.
+    fn set_connection_limit(&mut self, limit: usize) {
+        if limit < self.api.connections.get_capacity() {
+            let (now, excess_count) = (Instant::now(), self.connections.len().saturating_sub(limit));
+            let connections = self.connections.iter();
+            let (idle, busy): (Vec<_>, Vec<_>) =
+                connections.partition(|(_, (connection, _))| connection.get_idleness(now).is_some());
+            self.evict_connections(Vec::from_iter(
+                idle.into_iter().chain(busy).take(excess_count).map(|(id, _)| *id),
+            ));
+        }
+        self.api.connections.set_capacity(limit);
     }
 
     /// Closes the longest idle or stalled connections. Those that have served a request are kept while there are others.

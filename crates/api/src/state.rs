@@ -26,10 +26,6 @@ use crate::{
     waits::Waits,
 };
 
-/// Clients leave two file descriptors for each validator, and these for storage, upstreams and refused connections.
-const BASE_DESCRIPTOR_COUNT: u64 = 128;
-/// The connections that keep the status and the metrics reachable under any descriptor limit.
-const MIN_CONNECTION_LIMIT: u64 = 64;
 /// Requests in progress beyond the limits on streams and waits. An unread response counts as in progress.
 const MAX_SHORT_REQUESTS: usize = 4096;
 /// Half of the connections above the limit, so that scrapes of a blocked protocol thread leave some for `/health/live`.
@@ -72,34 +68,14 @@ pub(crate) struct ApiState {
     pub start_time_s: f64,
 }
 
-fn get_descriptor_limit() -> u64 {
-    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-fn compute_connection_limit(max_connections: usize, descriptor_limit: u64, validator_count: usize) -> usize {
-    let reserved_count = 2 * validator_count as u64 + BASE_DESCRIPTOR_COUNT;
-    let available = descriptor_limit.saturating_sub(reserved_count).max(MIN_CONNECTION_LIMIT);
-    max_connections.min(available.try_into().unwrap_or(usize::MAX))
-}
-
-/// The file descriptors of this process that are neither reserved nor within the connection limit of `limits`.
-pub fn count_spare_descriptors(limits: &Limits, validator_count: usize) -> usize {
-    compute_connection_limit(usize::MAX, get_descriptor_limit(), validator_count)
-        .saturating_sub(limits.max_connections)
-}
-
 impl ApiState {
     pub fn new(
         ledger: Arc<Ledger>,
         application: Option<Arc<ApplicationHost>>,
         commands: mpsc::Sender<Command>,
         limits: Limits,
+        connection_limit: usize,
     ) -> Self {
-        let connection_limit = compute_connection_limit(
-            limits.max_connections,
-            get_descriptor_limit(),
-            ledger.get_epoch_info().members.len(),
-        );
         let [open_waits, streams] =
             [("waits", limits.max_waits), ("streams", limits.max_streams)].map(|(unit, limit)| {
                 let reserve = limit / RESERVE_DIVISOR;
@@ -143,18 +119,5 @@ impl ApiState {
         self.application.as_deref().ok_or_else(|| {
             ErrorCode::InvalidRequest.with_message("this chain has no application, and so no results")
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn connection_limit_leaves_descriptors_for_peers() {
-        assert_eq!(compute_connection_limit(16_384, 1136, 4), 1000);
-        assert_eq!(compute_connection_limit(16_384, 4096, 1000), 1968);
-        assert_eq!(compute_connection_limit(16_384, 1024, 1000), 64);
-        assert_eq!(compute_connection_limit(16_384, u64::MAX, 4000), 16_384);
     }
 }

@@ -92,6 +92,11 @@ impl Network {
         self.engine.get_mut().set_settings(settings);
     }
 
+    /// Limits the TCP sockets, by closing and delaying unauthenticated connections. `socket_limit` must allow two for each peer.
+    pub fn set_socket_limit(&mut self, socket_limit: usize) {
+        self.engine.get_mut().socket_limit = socket_limit;
+    }
+
     /// Returns the peers whose latest report, which may still be pending, is [`Event::Unreachable`], ascending.
     pub fn list_unreachable_peers(&self) -> Vec<PeerId> {
         self.engine.borrow().list_unreachable_peers()

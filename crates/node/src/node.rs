@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
-use tiercert_api::{ApplicationHost, Command, Ledger};
+use tiercert_api::{ApplicationHost, Command, Descriptors, Ledger};
 use tiercert_config::{CeremonyKeys, NodeConfig};
 use tiercert_protocol::ProcessState;
 use tiercert_storage::Reader;
@@ -69,6 +69,7 @@ pub struct Node {
     pub drain_requests: DrainRequests,
     /// A role takes it at its start, and returns it at its end.
     pub process_state: ProcessState,
+    pub descriptors: Arc<Descriptors>,
     pub api_address: SocketAddr,
     /// That of the `http` thread.
     pub http_runtime: Handle,
@@ -112,8 +113,10 @@ impl Node {
             start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
         start_pruning(resources.clone(), archives, application.as_ref())?;
         let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
+        let descriptors =
+            Descriptors::new(api_config.limits.max_connections, ledger.get_epoch_info().members.len());
         let api = tiercert_api::serve(
-            api_listener,
+            (api_listener, descriptors.clone()),
             ledger.clone(),
             application.clone(),
             command_sender,
@@ -127,6 +130,7 @@ impl Node {
         let (control_sender, control_commands) = mpsc::channel(1);
         api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));
         let node = Self {
+            descriptors,
             api_address,
             http_runtime: api_runtime.handle().clone(),
             api_thread: spawn_thread("http", move || {

@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tiercert_api::Ledger;
+use tiercert_api::{Descriptors, Ledger};
 use tiercert_client::Endpoints;
 use tiercert_config::NodeConfig;
 use tiercert_crypto::TransportSecret;
@@ -36,6 +36,7 @@ pub struct PeerService {
     gateway_server: Arc<GatewayServer>,
     pub faults: Faults,
     ledger: Arc<Ledger>,
+    descriptors: Arc<Descriptors>,
     addresses: PeerAddresses,
     listen_port: Option<u16>,
     previous: Option<Arc<EpochInfo>>,
@@ -93,6 +94,7 @@ impl PeerService {
             gateway_server: GatewayServer::new(chain_id, own_api, runtime, completions.clone()),
             faults: node.config.development.faults.clone(),
             ledger: node.ledger.clone(),
+            descriptors: node.descriptors.clone(),
             listen_port: node.config.listen_address.map(|address| address.port()),
             previous: None,
             current: current.clone(),
@@ -204,6 +206,11 @@ impl PeerService {
         });
         let epochs = [&former].into_iter().chain(&self.previous).chain(next).chain([&self.current]);
         let members = self.directory.admit_members(epochs, &self.addresses);
+        self.descriptors
+            .set_peer_count(HashSet::<_>::from_iter(members.iter().map(|member| member.id)).len());
+        let budget = self.descriptors.compute_budget();
+        self.network.set_socket_limit(budget.peer_socket_count);
+        self.gateway_server.set_socket_limit(budget.gateway_count);
         self.network.set_peers(&[self.others.guests.clone(), members].concat());
         self.apply_gateway_peers();
         self.network.set_faults(&self.directory.list_blocked_ids(&self.faults), self.faults.delay_ms);

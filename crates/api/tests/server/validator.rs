@@ -150,7 +150,10 @@ impl Validator {
         let (command_sender, mut commands) = mpsc::channel(256);
         let (shutdown_sender, shutdown) = oneshot::channel();
         let server = serve(
-            listener,
+            (
+                listener,
+                tiercert_api::Descriptors::new(limits.max_connections, ledger.get_epoch_info().members.len()),
+            ),
             ledger.clone(),
             None,
             command_sender,

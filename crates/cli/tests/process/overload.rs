@@ -16,7 +16,7 @@ fn connect_to_api(api_url: &str) -> TcpStream {
 }
 
 /// Requests the finality stream, and reads no further than the status code.
-fn subscribe_to_finality(api_url: &str) -> (TcpStream, String) {
+pub fn subscribe_to_finality(api_url: &str) -> (TcpStream, String) {
     let (mut connection, mut status_line) = (connect_to_api(api_url), [0; 12]);
     connection
         .write_all(b"GET /v1/finality/stream?from_height=1 HTTP/1.1\r\nhost: localhost\r\n\r\n")
@@ -129,4 +129,21 @@ fn validator_and_follower_accept_a_prefix_of_a_batch_that_exceeds_the_window() {
             wait_for("a proof", || (send_request(&url, None).0 == 200).then_some(()));
         }
     }
+}
+
+#[test]
+fn clients_and_unfinished_handshakes_leave_descriptors_for_the_log() {
+    const DESCRIPTOR_LIMIT: usize = 512;
+    raise_descriptor_limit();
+    let mut cluster = TestCluster::start(4);
+    let process = cluster.restart_in_shell(0, &format!("ulimit -n {DESCRIPTOR_LIMIT}"));
+    let (api_url, peer_address) = (cluster.get_api_url(0), &cluster.get_genesis().validators[0].address);
+    let subscribers = std::iter::repeat_with(|| subscribe_to_finality(&api_url));
+    let _subscribers = Vec::from_iter(subscribers.take(DESCRIPTOR_LIMIT - (2 * 4 + 128)));
+    let mut handshakes = Vec::from_iter((0..200).map(|_| TcpStream::connect(peer_address).unwrap()));
+    // The validator closes it at its limit.
+    let _ = handshakes[0].read(&mut [0]);
+    let descriptor_count =
+        std::fs::read_dir(format!("/proc/{}/fd", process.get_pid().as_raw_pid())).unwrap().count();
+    assert!(descriptor_count <= DESCRIPTOR_LIMIT - 32, "{descriptor_count} descriptors are open");
 }

@@ -23,6 +23,8 @@ use crate::{PeerInfo, socket};
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// A dial may reach a listener at two addresses at once.
 const HANDSHAKES_PER_VALIDATOR: usize = 2;
+/// These are accepted even if the peers use every socket.
+const MIN_HANDSHAKE_COUNT: usize = 4;
 /// Bounds the kernel memory of an unlisted connection. An epoch's first messages to one peer are smaller.
 const MAX_UNLISTED_BYTES: u64 = 128 << 10;
 
@@ -43,7 +45,8 @@ fn get_source(address: IpAddr) -> IpAddr {
 
 impl Engine {
     pub(super) fn accept_connection(&mut self) {
-        let is_at_limit = self.unauthenticated.len() >= self.limits.connection_count;
+        let is_at_limit =
+            self.unauthenticated.len() >= self.limits.connection_count || self.is_out_of_sockets();
         let evicted = is_at_limit.then(|| {
             self.find_stalled_handshake()
                 .or_else(|| self.find_excess_handshake())
@@ -74,6 +77,18 @@ impl Engine {
             }
         }
         self.ready.push_back(LISTENER);
+    }
+
+    fn is_out_of_sockets(&self) -> bool {
+        self.connections.len() >= self.socket_limit && self.unauthenticated.len() >= MIN_HANDSHAKE_COUNT
+    }
+
+    /// Closes unauthenticated connections until a dial fits into `socket_limit`.
+    pub(super) fn reclaim_socket(&mut self) {
+        while self.is_out_of_sockets() {
+            let id = self.find_stalled_handshake().unwrap_or(self.unauthenticated[0]);
+            self.remove_connection(id, Some(io::Error::other("a dial needs the descriptor")));
+        }
     }
 
     /// Returns an error if an unlisted connection cannot wait any longer.

@@ -218,6 +218,7 @@ impl Engine {
         let mut has_started = false;
         let source = self.listener.local_addr().ok();
         for address in self.peers[peer].addresses.clone() {
+            self.reclaim_socket();
             let stream = socket::start_connect(source, address, &self.timeouts).or_else(|error| {
                 let can_retry = socket::is_descriptor_exhaustion(&error) && self.release_descriptor();
                 if can_retry { socket::start_connect(source, address, &self.timeouts) } else { Err(error) }

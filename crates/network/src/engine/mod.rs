@@ -255,6 +255,8 @@ pub struct Engine {
     unauthenticated: VecDeque<SocketId>,
     /// How many of those one source address keeps while others wait.
     source_handshake_limit: usize,
+    /// Unauthenticated connections get what the peers' connections leave of it.
+    pub socket_limit: usize,
     connections: Slab<Connection>,
     peers: Slab<Peer>,
     slots: HashMap<PeerId, PeerSlot>,
@@ -332,6 +334,7 @@ impl Engine {
             is_udp_readable: false,
             unauthenticated: VecDeque::new(),
             source_handshake_limit: accepting::compute_source_limit([]),
+            socket_limit: usize::MAX,
             connections: Slab::new(),
             peers: Slab::new(),
             slots: HashMap::default(),

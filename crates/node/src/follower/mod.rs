@@ -19,7 +19,7 @@ use futures::{
     future::LocalBoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use tiercert_api::{Command, Outcome, count_spare_descriptors};
+use tiercert_api::{Command, Outcome};
 use tiercert_client::Failure;
 use tiercert_protocol::{
     DrainStatus, Entry, ProcessState, Start,
@@ -55,8 +55,6 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The bounds of the limit on batches in progress, of transactions and of chunks. Each holds one connection to an upstream.
 const MIN_FORWARD_COUNT: usize = 4;
 const MAX_FORWARD_COUNT: usize = 1024;
-/// The part of the API's reserve of file descriptors that is for those connections.
-const FORWARD_DESCRIPTOR_COUNT: usize = 32;
 /// By how much an upstream's clock may be ahead of this node's when it calls a transaction expired.
 const MAX_CLOCK_LEAD_MS: u64 = 2500;
 
@@ -122,9 +120,7 @@ pub fn run_follower(
 
 /// Idle connections stay open, so each URL may hold this many at once.
 fn compute_forward_limit(node: &Node, upstreams: &Upstreams) -> usize {
-    let spare_count =
-        count_spare_descriptors(&node.config.api.limits, node.ledger.get_epoch_info().members.len());
-    let limit = FORWARD_DESCRIPTOR_COUNT.saturating_add(spare_count) / upstreams.get_url_count().max(1);
+    let limit = node.descriptors.compute_budget().forward_count / upstreams.get_url_count().max(1);
     limit.clamp(MIN_FORWARD_COUNT, MAX_FORWARD_COUNT)
 }
 
@@ -208,6 +204,7 @@ impl Driver<'_> {
                 _ = stall_timer.tick(), if self.standby.is_some() => {
                     // The application can fail while no block arrives.
                     self.standby.iter_mut().for_each(|standby| drop(standby.service.poll_change()));
+                    self.forward_limit = compute_forward_limit(self.node, self.upstreams);
                     let height = Some(self.node.reader.get_tip_height());
                     if std::mem::replace(&mut previous_height, height) == height
                         && self.follower.get_not_ready_reason().is_some()

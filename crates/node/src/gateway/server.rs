@@ -43,6 +43,8 @@ struct OpenRequests {
     /// By peer and id, the signal of a `ReadStream`.
     by_peer: HashMap<PeerId, HashMap<u64, Arc<Notify>>>,
     total_count: usize,
+    /// Lowers [`MAX_TOTAL_REQUEST_COUNT`].
+    socket_limit: Option<usize>,
     leavers: HashSet<PeerId>,
 }
 
@@ -52,7 +54,8 @@ impl OpenRequests {
         let open = self.by_peer.get(&peer);
         let peer_count = open.map_or(0, HashMap::len);
         let is_reserved = peer_count < RESERVED_REQUEST_COUNT && self.leavers.contains(&peer);
-        let has_room = peer_count < MAX_PEER_REQUEST_COUNT && self.total_count < MAX_TOTAL_REQUEST_COUNT;
+        let has_room = peer_count < MAX_PEER_REQUEST_COUNT
+            && self.total_count < self.socket_limit.unwrap_or(usize::MAX).min(MAX_TOTAL_REQUEST_COUNT);
         if !(is_reserved || has_room) || open.is_some_and(|open| open.contains_key(&id)) {
             return None;
         }
@@ -88,6 +91,10 @@ impl GatewayServer {
         completions: mpsc::Sender<Completion>,
     ) -> Arc<Self> {
         Arc::new(Self { chain_id, own_api, runtime, completions, open_requests: Mutex::default() })
+    }
+
+    pub fn set_socket_limit(&self, socket_limit: usize) {
+        self.open_requests.lock().socket_limit = Some(socket_limit);
     }
 
     pub fn set_leavers(&self, leavers: HashSet<PeerId>) {

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_dkg::{CeremonyStatus, Step};
@@ -128,6 +128,11 @@ impl Chain {
 
     pub fn send_signal(&self, node: usize, signal: Signal) {
         self.processes[&node].send_signal(signal);
+    }
+
+    pub fn set_descriptor_limit(&self, node: usize, descriptor_count: u64) {
+        let limit = Rlimit { current: Some(descriptor_count), maximum: Some(descriptor_count) };
+        prlimit(Some(self.processes[&node].get_pid()), Resource::Nofile, limit).unwrap();
     }
 
     pub fn read_log(&self, node: usize) -> String {

@@ -17,7 +17,11 @@ use tiercert_dkg::Step;
 use tiercert_types::{DrainState, Role};
 
 use self::chain::Chain;
-use crate::support::{EXECUTABLE, fetch_json, wait_for, wait_for_status};
+use crate::{
+    overload::subscribe_to_finality,
+    probes::fetch_metric,
+    support::{EXECUTABLE, fetch_json, wait_for, wait_for_status},
+};
 
 fn list_files(chain: &Chain, node: usize, extension: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(chain.get_path(node, "data")).unwrap().map(|entry| entry.unwrap().path());
@@ -414,4 +418,18 @@ fn quorum_of_the_genesis_with_empty_disks_learns_the_present_epoch() {
     lost_nodes
         .into_iter()
         .for_each(|node| _ = wait_for_status(&chain.get_url(node), |status| status.epoch == 1));
+}
+
+#[test]
+fn joiner_takes_its_descriptors_from_the_clients() {
+    let mut chain = Chain::start();
+    let url = chain.get_url(3);
+    let _subscribers = Vec::from_iter((0..100).map(|_| subscribe_to_finality(&url)));
+    chain.set_descriptor_limit(3, 2 * 4 + 128 + 100);
+    chain.generate_keys(4, "");
+    chain.approve_change(&[0, 1, 2, 3, 4], "");
+    wait_for("the lower limit", || {
+        (fetch_metric(&url, "tiercert_http_max_connections")? == 98.0).then_some(())
+    });
+    wait_for("the eviction", || (fetch_metric(&url, "tiercert_http_connections")? <= 98.0).then_some(()));
 }
