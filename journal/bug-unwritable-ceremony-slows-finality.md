@@ -13,6 +13,8 @@
 | A backoff after any skipped view | Faulty proposers could postpone the handover for good |
 | A fixed period | The rotation could give every attempt to one faulty proposer. So a hash adds jitter, and a last block within the backoff does not count |
 
+With the same two full disks, 55 blocks became final in 60 slots, and none of 60 submissions was refused.
+
 **Cost.** After the disks are repaired, the handover waits for up to 71 blocks. Until then, each attempt costs one view's timeout. A proposer of release 0.5.0 still tries in every turn.
 
 **Test.** `change_that_too_few_voters_know_leaves_the_block_rate`.
