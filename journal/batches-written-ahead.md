@@ -46,6 +46,6 @@ missing segment stay as they were. The protocol's state machine has no new outpu
 - About seven more writes for a block, and 2% more CPU time.
 - A batch that no block takes stays in its segment. Those fill at most a quarter of one, which also bounds what a faulty source can add.
 - Near the end of a segment nothing is written ahead, since a block uses no fragment of an earlier one. That is about two blocks in twenty, at different heights on each validator.
-- The lanes take a disk's rate from the syncs of blocks, which now hide part of it. So the writes ahead get at most a quarter of the time.
+- The lanes take a disk's rate from the syncs of blocks, which now hide part of it. A limit of a quarter of the time [was not enough](bug-write-ahead-defeats-disk-pace.md), so a disk below 20 MB a second gets no write ahead.
 
 `crates/storage/tests/log/fragments.rs` has the tests for torn sectors, power cuts, flipped bits and pruning, and `releases.rs` opens a directory of 0.5.0.

@@ -75,6 +75,7 @@ fn write_batches(
     progress: &Progress,
 ) -> tiercert_storage::Result<()> {
     let (mut idle_at, mut lane_batch) = (Instant::now() + IDLE_SYNC_INTERVAL, None);
+    let mut synced_bytes = writer.get_bytes_written();
     loop {
         *progress.busy_since.lock() = None;
         lane_batch = lane_batch.or_else(|| lane_batches.lock().pop_batch(Instant::now()));
@@ -87,6 +88,7 @@ fn write_batches(
             Err(RecvTimeoutError::Timeout) => {
                 if start >= idle_at {
                     writer.sync()?;
+                    synced_bytes = writer.get_bytes_written();
                     idle_at = Instant::now() + IDLE_SYNC_INTERVAL;
                 } else if let Some(bytes) = lane_batch.take() {
                     writer.write_batch_ahead(bytes)?;
@@ -116,6 +118,10 @@ fn write_batches(
         }
         if !batch.records.is_empty() || batch.sync_id.is_some() {
             idle_at = Instant::now() + IDLE_SYNC_INTERVAL;
+            let total_bytes = writer.get_bytes_written();
+            let new_bytes =
+                batch.sync_id.map(|_| total_bytes - std::mem::replace(&mut synced_bytes, total_bytes));
+            lane_batches.lock().record_append(start.elapsed(), new_bytes);
         }
     }
 }
