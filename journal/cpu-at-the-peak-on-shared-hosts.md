@@ -1,7 +1,7 @@
 # CPU time at the peak, on hosts that 41 validators share
 
-**Problem.** At 25,000 transactions a second a validator took 35 ms for a block, and the goal was 18. **The goal is missed.** The changes below remove about a tenth, and the rest is spread
-so evenly that no local change reaches it. [cpu-at-the-peak.md](cpu-at-the-peak.md) has the earlier work.
+**Problem.** At 25,000 transactions a second a validator took 35 ms for a block, and the goal was 18. **The goal is missed.** The changes below remove a few percent in profiles, and **no total shows them.**
+The rest is spread so evenly that no local change reaches it. [cpu-at-the-peak.md](cpu-at-the-peak.md) has the earlier work.
 
 ## Method
 
@@ -47,6 +47,14 @@ The rest is the passes over the protocol's parts, in which no function has 0.6%.
 | A stored block is decoded without a copy, and served with one instead of two | Not measured |
 | A body shares a batch of which it takes half, while it retains at most a quarter more than its length. The limit was 90% of each batch | Not measured. A batch that a body copies is also [written twice](batches-written-ahead.md) |
 | [Batches are written ahead](batches-written-ahead.md) | It costs 2% |
+
+## On the 24 machines
+
+A build with these changes, and with others to the lanes and the timeouts, took 50.9 and 45.6 ms for a block, and release 0.5.0 took 45.2 in between. Those machines had only AVX2, and lost up to 61% to the hypervisor.
+The thread `proof reads` still had 4% on two hosts, in a run with refusals and lagging hosts. Which requests missed the ids in memory was not traced.
+
+Zeroing fresh pages took 4 and 6% there in the protocol thread alone. On one machine nearly all of that is socket buffers, with 1.5%. The rest may be a heap that grows and is trimmed under a backlog,
+which a steady load on one machine did not reproduce.
 
 ## What failed
 
