@@ -4,7 +4,7 @@
 
 **Cause.** Once the full certificate trails the preliminary one by `hedge_us`, every owner sends its share to a second checker, and then to a third. None can know that the first is only waiting for a core.
 Each merger likewise reports to further coordinators, all of which start a merge, and each coordinator repeats its attempts. That work delays the next height, so the state lasts.
-Timeouts grow with the lateness of timers, which was meant to prevent this. It does so in the simulator's round-robin hosts, where a block had 1.0 checks of each share on 3 cores. On Linux it had 1.75, probably because the scheduler favours a thread that has slept.
+Timeouts grow with the lateness of timers, which was meant to prevent this. It does so in the simulator's round-robin hosts, where a block had 1.0 checks of each share on 3 cores. On Linux it had up to 1.75, probably because the scheduler favours a thread that has slept.
 
 **Fix.** No timeout changes. The validator that would repeat the work decides, since it can observe whether its host has a core to spare.
 
@@ -13,10 +13,20 @@ Timeouts grow with the lateness of timers, which was meant to prevent this. It d
 - Above a debt of 5 s, repeated jobs are deferred, and the certificate then discards them. One starts after 3 s without a full certificate, whatever the debt.
 - A merger keeps a coordinator's first request beside its latest one, so that the first attempt can complete while others defer the second.
 
-| 4 cores of a machine with other load, one run each | Checks a block | CPU time of a block's shares | Median round | Rounds that timed out |
-|---|---|---|---|---|
-| Before | 206 | 1,379 ms | 5,985 ms | 0 |
-| A draft whose budget covered no further attempts | 118 | 955 ms | 4,182 ms | 0 |
+The runs took turns on a machine with much other load, whose speed varied. Each value is one run, and in none did a round time out.
+
+| Cores | Build | Checks a block | CPU time of a block's shares, ms | Median round, ms | Transactions of 1,511 that timed out |
+|---|---|---|---|---|---|
+| 8 | Before | 118 | 791 | 442 | 0 |
+| 8 | After | 118 | 794 | 446 | 0 |
+| 6 | Before | 119, 117 | 791, 809 | 473, 491 | 0, 0 |
+| 6 | After | 119, 117 | 832, 823 | 501, 497 | 0, 0 |
+| 4 | Before | 139, 206, 123 | 935, 1,379, 812 | 2,066, 5,985, 1,961 | 599, 1,511, 0 |
+| 4 | A draft whose budget covered no further attempts, after the second of those | 118 | 955 | 4,182 | 1,484 |
+| 4 | After, around the third | 101, 104 | 659, 753 | 2,294, 2,078 | 975, 723 |
+
+The slowest round on 6 cores took 578 ms with the fix, and the collapse did not repeat there without it. On 4 cores it did so only while the machine was slowest, when just the draft existed.
+**The fix bounds the work, and does not shorten a round on 4 cores.** Why transactions take about 10 s there, beside rounds of 2 s, is not traced.
 
 **Options that were not kept.**
 

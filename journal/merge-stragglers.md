@@ -20,6 +20,7 @@ For these tables a temporary patch charged 500 µs and 32 for each share in `bat
 | 6 mergers | | 50.4 | | | 19.4 | 2.3 |
 | 8, ranked and hedged | | 50.8, 43.7 | 34.3 | | 19.3 to 19.7 | 2.4 to 2.7 |
 | The same without a budget for hedges | | 50.5 | | | 19.5 | 3.1 |
+| 8, and a checker waits at most 16 ms for its group | | | | 122.5 | 19.8 | 2.2 |
 | 8, and no wait before an attempt with late mergers | | | | 126.9 | | |
 
 | `individual` | Pausing, seed 2 |
@@ -33,7 +34,7 @@ other 16, so that none reaches its quarter. The roles and messages are those of 
 
 **Ranked and hedged was the expected winner, and gained nothing that the noise does not explain.** The coordinator kept an average of each host's answer times, and gave slow hosts a part only when it had to. At 1.5 times the median answer
 it started an attempt without the stragglers, under a budget that successful hedges repaid. The likely reason: an attempt starts when barely t shares have arrived, so it needs every merger, and one without a quarter of them needs nearly all shares.
-The code is the commit "Try ranking mergers and hedging their stragglers", which the next one reverts.
+The code is commit 9b26ace5, which the next one reverts.
 
 | Not built | Why |
 |---|---|
