@@ -85,6 +85,30 @@ fn starved_host_catches_up_after_a_stall() {
     });
 }
 
+/// Its members must return to the stripes, which reach them through the relays of that host.
+#[test]
+fn slow_host_that_pauses_is_soon_ready_after_a_stall_under_load() {
+    run_trials(2, |trial| {
+        let config = Config { regions: HOST_REGIONS.repeat(20), ..Config::new(0) };
+        let mut run = Run::start(trial, config.with_hosts(HOST_REGIONS.len(), 8), None)?;
+        let senders = [Sender::new(1..4, 1_600_000, MEDIUM_BYTES)];
+        let host = &mut run.simulation.hosts[0];
+        (host.cpu_slowdown, host.pause_and_run_us) = (4.5, Some((100 * MILLISECOND, 100 * MILLISECOND)));
+        run.apply_load(&senders, 5)?;
+        run.simulation.hosts[0].cpu_stalled_until_us = run.simulation.get_time_us() + 6 * SECOND;
+        run.apply_load(&senders, 6)?;
+        let (starved, mut unready_ms) = ((0..run.simulation.processes.len()).step_by(HOST_REGIONS.len()), 0);
+        for _ in 0..14 {
+            run.apply_load(&senders, 1)?;
+            let unready =
+                starved.clone().filter(|&process| run.simulation.get_state(process) != Some(State::Ready));
+            unready_ms += 1000 * unready.count() / starved.len();
+        }
+        run.trial.record_figure("mean time without readiness (ms)", unready_ms as u64, 8000);
+        Ok(())
+    });
+}
+
 /// A known issue: `journal/repetition-budget.md`.
 #[test]
 #[should_panic(expected = "misses in")]
