@@ -342,7 +342,8 @@ impl Source {
             limits.max_bytes < INITIAL_INLINE_BYTES.min(context.config.parameters.max_block_bytes),
             context,
         );
-        let full_bytes = self.publisher.compute_full_batch_bytes(context);
+        let slack_bytes = store.slack_bytes.map_or(usize::MAX, |limit| scale_to_batch(limit, context));
+        let full_bytes = self.publisher.compute_full_batch_bytes(context).min(slack_bytes);
         let full_count = scale_to_batch(context.config.get_max_transaction_count(), context);
         self.take_entries(full_bytes, full_count, store, chain, context);
         if self.ordered.is_empty() {
