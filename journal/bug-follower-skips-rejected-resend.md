@@ -7,6 +7,7 @@
 **Cause.** A rejection counted as an answer, also for a transaction that the follower had accepted.
 
 **Fix.** A batch with accepted transactions has the token `resend` in `tiercert-via`, and the upstream then refuses what follows a rejection. The follower treats that as a gap, and tries again until its own recheck evicts the transaction, or for six blocks. Without that bound, a follower without an application would block its client until the expiry.
+The first version lost an accepted transaction behind a rejected one that had never been accepted, as a second test showed. Such a batch is now repeated without the token.
 Ending every forwarded batch at a rejection would have cost a round trip for each invalid transaction. A leaver that forwards through the peer protocol has no such header, and keeps the bug.
 
-**Test.** `rejected_resend_holds_back_the_later_entries_for_six_blocks`. Only the tester's script shows the upstream's part.
+**Test.** `rejected_resend_holds_back_the_later_entries_for_six_blocks` and `rejected_entry_that_was_never_accepted_does_not_hold_back_a_resend`. Only the tester's script shows the upstream's part.

@@ -24,6 +24,9 @@ use crate::{
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it may wait in all. It is below the default timeout of a submission.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A request waits for this many blocks because of transactions with too much gas. Further ones pause nothing, so their
+/// successors may be accepted and then fail in a block.
+const MAX_GAS_PAUSE_COUNT: usize = 2;
 /// The texts of all rejections in unanswered requests. Above it, only the first of a request is kept.
 const MAX_TEXT_BYTES: usize = 4 << 20;
 
@@ -225,7 +228,11 @@ impl CheckQueue {
             // The application has accepted it, so the client's later checks have seen its effect.
             Some(Err(error @ CheckError::TooMuchGas { .. })) => {
                 request.finish_check(Err(error));
-                client.expect("a request has a client").pause_checks();
+                let client = client.expect("a request has a client");
+                if client.requests.iter().all(|request| request.gas_pause_count < MAX_GAS_PAUSE_COUNT) {
+                    client.requests.iter_mut().for_each(|request| request.gas_pause_count += 1);
+                    client.pause_checks();
+                }
             }
             Some(Err(mut error)) => {
                 if let CheckError::Rejected { codespace, log, .. } = &mut error {

@@ -42,6 +42,8 @@ pub(crate) struct Request {
     pub executed_ids: HashSet<Hash, IdHasher>,
     /// Those whose cancelled check showed too much gas. Another check would pause the client again.
     pub gas_errors: HashMap<Hash, CheckError, IdHasher>,
+    /// The pauses of its client for such a transaction since the arrival.
+    pub gas_pause_count: usize,
     /// Each with its index in `results`.
     checked: Vec<(usize, Submission)>,
     forwarded: Vec<(usize, Hash)>,
@@ -73,6 +75,7 @@ impl Request {
             checking_count: 0,
             executed_ids: HashSet::default(),
             gas_errors: HashMap::default(),
+            gas_pause_count: 0,
             checked: Vec::new(),
             forwarded: Vec::new(),
             refusal: None,

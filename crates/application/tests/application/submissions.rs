@@ -156,6 +156,22 @@ fn transactions_with_too_much_gas_in_one_batch_of_checks_share_one_pause() {
 }
 
 #[test]
+fn transactions_with_too_much_gas_and_one_nonce_delay_a_request_by_two_blocks() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
+    let (node, mock) = start_node_with(genesis, |_, _| {});
+    mock.process.lock().expensive_payloads = vec!["0"];
+    let copies =
+        (0..5).map(|offset| Transaction { expires_at_ms: u64::MAX - offset, ..create_transaction("0") });
+    let request = node.start_request(0, &Vec::from_iter(copies.chain([create_transaction("free")])), 0);
+    for _ in 0..2 {
+        mock.wait_for_call("New free");
+        mock.take_calls();
+        store_block(&node, &[]);
+    }
+    assert_eq!(wait_for_results(request)[5], Ok(Accepted));
+}
+
+#[test]
 fn transaction_that_expires_before_the_next_slot_frees_its_nonce() {
     let (node, mock) = start_node_with_block_interval();
     let next_slot_time_ms = GENESIS_TIME_MS + 2 * BLOCK_INTERVAL_MS;

@@ -69,7 +69,7 @@ pub struct Slot {
     waiter_count: usize,
     inserted_at_height: Height,
     is_evicted: bool,
-    /// Since when upstreams have rejected it, although it is accepted.
+    /// Since when upstreams have rejected it.
     rejected_at_height: Option<Height>,
 }
 
@@ -321,7 +321,9 @@ impl Stream {
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
         let slots = self.slots.range(first_index..).take(transactions.len());
         let is_abandoned = |slot: &Slot| {
-            slot.rejected_at_height.is_some_and(|height| height + MAX_REJECTED_BLOCK_COUNT <= context.height)
+            slot.rejected_at_height.is_some_and(|height| {
+                slot.delivery != Delivery::Accepted || height + MAX_REJECTED_BLOCK_COUNT <= context.height
+            })
         };
         self.is_resending =
             slots.clone().any(|slot| slot.delivery == Delivery::Accepted) && !slots.clone().any(is_abandoned);
@@ -331,7 +333,8 @@ impl Stream {
     pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
-        let mut first_rejected_index = None;
+        // Its index, and whether it is accepted.
+        let mut first_rejected = None;
         for (index, (&entry_id, &answer)) in entry_ids.iter().zip(answers).enumerate() {
             let delivery = match answer {
                 Answer::Accepted => Delivery::Accepted,
@@ -342,17 +345,20 @@ impl Stream {
             slot.delivery = slot.delivery.max(delivery);
             if answer == Answer::Accepted {
                 slot.rejected_at_height = None;
-            } else if answer == Answer::Rejected && slot.delivery == Delivery::Accepted {
+            } else if answer == Answer::Rejected {
                 slot.rejected_at_height.get_or_insert(context.height);
-                first_rejected_index.get_or_insert(index);
+                first_rejected.get_or_insert((index, slot.delivery == Delivery::Accepted));
             }
         }
         // The upstream has passed an unknown entry on if it has accepted a later one.
         let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);
         let gap = answers.iter().enumerate().find(|&(index, answer)| match answer {
             Answer::Accepted => false,
-            // ORDER: the upstream lacks a transaction whose client was told that it is accepted.
-            Answer::Rejected => self.is_resending && Some(index) == first_rejected_index,
+            // ORDER: the upstream lacks a transaction whose client was told that it is accepted, or has ended the batch.
+            Answer::Rejected => first_rejected.is_some_and(|(first_index, is_accepted)| {
+                let has_ended = answers.get(index + 1) == Some(&Answer::Unavailable);
+                self.is_resending && index == first_index && (is_accepted || has_ended)
+            }),
             Answer::Unknown => Some(index) > last_accepted,
             Answer::Overloaded | Answer::Unavailable => true,
         });
@@ -366,6 +372,8 @@ impl Stream {
                 self.retry_at = Some(context.now + OVERLOAD_DELAY);
                 false
             }
+            // The next batch has the same entries, and does not end at a rejection.
+            Some((index, Answer::Rejected)) if first_rejected == Some((index, false)) => false,
             Some((_, Answer::Rejected)) => {
                 self.retry_at = Some(context.now + ROUND_DELAY);
                 true

@@ -318,3 +318,19 @@ fn rejected_resend_holds_back_the_later_entries_for_six_blocks() {
     }
     assert!(fixture.forwarder.start_batch(CONNECTION_LIMIT, fixture.context).is_none());
 }
+
+#[test]
+fn rejected_entry_that_was_never_accepted_does_not_hold_back_a_resend() {
+    let mut fixture = Fixture::new(1, 0..0);
+    let _reply = fixture.submit(0..2);
+    let batch = fixture.expect_batch(0, &[0, 1]);
+    fixture.forwarder.finish_batch(batch.key, &[Rejected, Accepted], fixture.context);
+    fixture.forwarder.restart_streams(fixture.context);
+    assert_eq!(fixture.expect_batch(0, &[0, 1]).via, "a");
+
+    let mut fixture = Fixture::new(2, 0..1);
+    let _reply = fixture.submit(1..3);
+    let batch = fixture.expect_batch(0, &[0, 1, 2]);
+    fixture.forwarder.finish_batch(batch.key, &[Accepted, Rejected, Unavailable], fixture.context);
+    assert_eq!(fixture.expect_batch(0, &[1, 2]).via, "a");
+}
