@@ -11,7 +11,7 @@ Timeouts grow with the lateness of timers, which was meant to prevent this. It d
 - A job is *repeated* if its share came after a timeout while an earlier checker is not down, if it is a coordinator's further attempt, or if it serves another coordinator while a regular one merges too.
 - The driver reports each job's CPU time and its wait for a core. A repeated job adds a debt of 100 times that wait, and of at most 1,000 times its CPU time. With idle cores it adds none.
 - Above a debt of 5 s, repeated jobs are deferred, and the certificate then discards them. One starts after 3 s without a full certificate, whatever the debt.
-- A merger keeps a coordinator's first request beside its latest one, so that the first attempt can complete while others defer the second.
+- While its jobs wait for a core, a merger keeps a coordinator's first request beside its latest one, so that the first attempt can complete while others defer the second.
 
 The runs took turns on a machine with much other load, whose speed varied. Each value is one run, and in none did a round time out.
 
@@ -34,6 +34,7 @@ The slowest round on 6 cores took 578 ms with the fix, and the collapse did not 
 |---|---|
 | A failure mark of any kind makes the next candidate's job a regular one | Built first. On a saturated host most peers are `Late` or `Withholding` for somebody: the test had 1.51 checks of each share, and has 0.99 with only `Silent` and `Unreachable` |
 | The wait as the protocol thread sees it | Built first. At the peak on 24 machines a worker waits under 1 ms for a core, and a protocol thread 10 to 20, so real failovers would have been charged |
+| Separate jobs for hedged shares, and keeping the first request, also with idle cores | Built first, and **the rows "After" measure it.** It added jobs to each failover. With that timing, the last seed of `stops_are_harmless_with_30_percent_of_the_links_cut` had a refusal after a confirmed drain. That is not traced, and other changes of timing may show it again |
 | A budget of hedges at the owner, as in [an earlier attempt](repetition-budget.md) | Not built. An owner cannot tell a failure from saturation, so a failure that needs a hedge at every height would exhaust it on idle hosts |
 | The checker acknowledges a share | Not built. It needs a new message, and a faulty checker could acknowledge and withhold |
 

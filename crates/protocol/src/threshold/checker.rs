@@ -6,7 +6,7 @@ use tiercert_consensus::BlockId;
 use tiercert_crypto::{CheckMethod, CheckedShare, Share};
 use tiercert_types::ValidatorIndex;
 
-use super::session::BlockStatus;
+use super::{repetition::WorkerLoad, session::BlockStatus};
 use crate::{
     job::Task,
     message::{Message, ShareRoute},
@@ -75,45 +75,21 @@ impl Checker {
         }
     }
 
-    /// Leaves out a hedged share while an earlier checker of its owner is not known to be down.
+    /// A hedged share is a repetition while an earlier checker of its owner is not known to be down. No share is checked for
+    /// a block that its owner may have invented.
     pub fn take_task(
         &mut self,
         status: BlockStatus<'_>,
+        load: WorkerLoad,
         context: &Context,
         timers: &mut Timers,
-    ) -> Option<Task> {
+    ) -> Option<(Task, bool)> {
         self.hedged_owners.retain(|&owner| {
             let mut checkers = context.get_current_roles().get_checkers(owner).into_iter();
             checkers.find(|&checker| !context.failures.is_down(checker)) != Some(context.config.index)
         });
-        let owners = self.unchecked.keys().copied().filter(|owner| !self.hedged_owners.contains(owner));
-        self.take_check_task(owners.collect(), status, context, timers)
-    }
-
-    pub fn take_repeated_task(
-        &mut self,
-        status: BlockStatus<'_>,
-        context: &Context,
-        timers: &mut Timers,
-    ) -> Option<Task> {
-        // A batch saves nothing in the individual check, and the first job shows whether the host has a core to spare.
-        let max_count = if self.method == CheckMethod::Individual { 1 } else { usize::MAX };
-        self.take_check_task(
-            self.hedged_owners.iter().copied().take(max_count).collect(),
-            status,
-            context,
-            timers,
-        )
-    }
-
-    /// `owners` have unchecked shares. No share is checked for a block that its owner may have invented.
-    fn take_check_task(
-        &mut self,
-        owners: BTreeSet<ValidatorIndex>,
-        status: BlockStatus<'_>,
-        context: &Context,
-        timers: &mut Timers,
-    ) -> Option<Task> {
+        let mut owners = BTreeSet::from_iter(self.unchecked.keys().copied());
+        owners.retain(|owner| load.allows_repetition || !self.hedged_owners.contains(owner));
         let (check_at_us, &first_owner) = self.check_at_us.filter(|_| status.is_known).zip(owners.first())?;
         let (topology, roles) = (&context.config.topology, context.get_roles(status.view));
         let is_group_complete = topology.groups[topology.get_group(first_owner)].iter().all(|member| {
@@ -126,10 +102,11 @@ impl Checker {
             return None;
         }
         let shares = self.unchecked.extract_if(.., |owner, _| owners.contains(owner)).collect();
+        let is_repeated = !self.hedged_owners.is_disjoint(&owners);
         self.hedged_owners.retain(|owner| !owners.contains(owner));
         self.accepted.extend(owners);
         self.check_at_us.take_if(|_| self.unchecked.is_empty());
-        Some(Task::Check { shares, method: self.method })
+        Some((Task::Check { shares, method: self.method }, is_repeated))
     }
 
     pub fn handle_checked(&mut self, shares: Vec<(ValidatorIndex, Option<CheckedShare>)>, context: &Context) {

@@ -8,7 +8,7 @@ use tiercert_consensus::BlockId;
 use tiercert_crypto::CheckedShare;
 use tiercert_types::{Bitmap, Signature, ValidatorIndex};
 
-use super::{history::Requester, session::BlockStatus};
+use super::{history::Requester, repetition::WorkerLoad, session::BlockStatus};
 use crate::{
     job::Task,
     message::{MergeRequest, Message, ShareRoute},
@@ -197,13 +197,14 @@ impl Merger {
         (!self.requesters.is_empty()).then(|| !self.requesters.is_disjoint(&self.regular_coordinators))
     }
 
-    /// Leaves out a coordinator's further attempts, and the requests of other coordinators while a regular one merges too.
+    /// A coordinator's further attempts are repetitions, and so are the requests of others while a regular one merges too.
     pub fn take_task(
         &mut self,
         status: BlockStatus<'_>,
+        load: WorkerLoad,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> Option<Task> {
+    ) -> Option<(Task, bool)> {
         let is_regular_merging = self.regular_coordinators.iter().any(|&coordinator| {
             (status.is_regular_coordinator_active || self.requesters.contains(&coordinator))
                 && !context.failures.is_down(coordinator)
@@ -211,21 +212,15 @@ impl Merger {
         let is_needed = |queued: &QueuedRequest| {
             queued.request.recheck || (queued.is_first && (queued.is_regular || !is_regular_merging))
         };
-        self.take_merge_task(is_needed, context, outbox).or_else(|| self.build_recheck_task())
-    }
-
-    pub fn take_repeated_task(&mut self, context: &Context, outbox: &mut Outbox) -> Option<Task> {
-        self.take_merge_task(|_| true, context, outbox)
-    }
-
-    /// Serves the oldest request that `is_served`.
-    fn take_merge_task(
-        &mut self,
-        is_served: impl Fn(&QueuedRequest) -> bool,
-        context: &Context,
-        outbox: &mut Outbox,
-    ) -> Option<Task> {
-        while let Some(index) = self.requests.iter().position(&is_served) {
+        if !load.is_contended {
+            // The other mergers probably have idle cores too, and so serve the latest request.
+            let later = self.requests.iter().filter(|queued| !queued.is_first);
+            let superseded = Vec::from_iter(later.map(|queued| queued.coordinator));
+            self.requests.retain(|queued| !(queued.is_first && superseded.contains(&queued.coordinator)));
+        }
+        while let Some(index) =
+            self.requests.iter().position(|queued| load.allows_repetition || is_needed(queued))
+        {
             let queued = self.requests.remove(index)?;
             let QueuedRequest { coordinator, ref request, .. } = queued;
             let entries: Option<Vec<_>> =
@@ -240,20 +235,17 @@ impl Merger {
             let shares = entries.into_iter().map(|(owner, entry)| (owner, entry.share.clone())).collect();
             if needs_recheck {
                 self.requests.push_front(queued);
-                return Some(Task::Recheck { shares });
+                return Some((Task::Recheck { shares }, false));
             }
+            let is_repeated = !is_needed(&queued);
             let MergeRequest { attempt, contributors, .. } = queued.request;
-            return Some(Task::Merge { coordinator, attempt, contributors, shares });
+            return Some((Task::Merge { coordinator, attempt, contributors, shares }, is_repeated));
         }
-        None
-    }
-
-    fn build_recheck_task(&self) -> Option<Task> {
         let untrusted =
             self.shares.iter().filter(|(_, entries)| entries.iter().all(|entry| !entry.is_trusted));
         let shares: Vec<_> =
             untrusted.filter_map(|(&owner, entries)| Some((owner, entries.first()?.share.clone()))).collect();
-        (!shares.is_empty()).then_some(Task::Recheck { shares })
+        (!shares.is_empty()).then_some((Task::Recheck { shares }, false))
     }
 
     pub fn handle_rechecked(

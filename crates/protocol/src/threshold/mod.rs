@@ -24,7 +24,7 @@ use tiercert_types::{
 
 use self::{
     history::MergeHistory,
-    repetition::RepetitionBudget,
+    repetition::{RepetitionBudget, WorkerLoad},
     serial::Serial,
     session::{BlockStatus, Session, Strategy},
     sharded::Sharded,
@@ -185,9 +185,7 @@ impl Threshold {
         outbox: &mut Outbox,
     ) {
         self.is_worker_busy = false;
-        if std::mem::take(&mut self.is_job_repeated) {
-            self.repetition_budget.charge_job(cpu_us, wait_us, context.now.monotonic_us);
-        }
+        self.repetition_budget.record_job(self.is_job_repeated, (cpu_us, wait_us), context.now.monotonic_us);
         // Shares are judged and counted even if the certificate no longer needs them.
         for (owner, is_valid) in outcome.get_validity() {
             self.counters.checked_count += 1;
@@ -251,22 +249,18 @@ impl Threshold {
                 return Some(proof);
             }
         }
-        let allows_repetition = self.repetition_budget.poll(chain.get_full_height(), &mut outbox.timers);
+        let load = self.repetition_budget.poll(chain.get_full_height(), &mut outbox.timers);
         if !self.is_worker_busy {
-            self.start_job(allows_repetition, chain, context, outbox);
+            self.start_job(load, chain, context, outbox);
         }
         None
     }
 
-    fn start_job(&mut self, allows_repetition: bool, chain: &Chain, context: &Context, outbox: &mut Outbox) {
+    fn start_job(&mut self, load: WorkerLoad, chain: &Chain, context: &Context, outbox: &mut Outbox) {
         self.job = self.sessions.iter_mut().find_map(|(&block_id, open)| {
             let status = get_status(block_id, chain, &self.history, context);
-            let task = open.session.take_task(status, context, outbox).or_else(|| {
-                let task =
-                    allows_repetition.then(|| open.session.take_repeated_task(status, context, outbox))??;
-                self.is_job_repeated = true;
-                Some(task)
-            })?;
+            let (task, is_repeated) = open.session.take_task(status, load, context, outbox)?;
+            self.is_job_repeated = is_repeated;
             let fraction =
                 open.workload.record_task(self.config.index, &task) as f64 / self.config.threshold as f64;
             self.counters.max_share_fraction = self.counters.max_share_fraction.max(fraction.min(1.0));

@@ -19,27 +19,40 @@ const BURST_US: u64 = 5_000_000;
 /// Whatever the debt, a job starts after this long without a full certificate or another repeated job.
 const MAX_STALL_US: u64 = 3_000_000;
 
+#[derive(Clone, Copy)]
+pub struct WorkerLoad {
+    /// Whether the last job has waited for a core.
+    pub is_contended: bool,
+    pub allows_repetition: bool,
+}
+
 #[derive(Default)]
 pub struct RepetitionBudget {
+    is_contended: bool,
     repaid_at_us: u64,
     full_height: Height,
     stalled_since_us: u64,
 }
 
 impl RepetitionBudget {
-    /// Charges a repeated job that ends at `now_us`.
-    pub fn charge_job(&mut self, cpu_us: u64, wait_us: u64, now_us: u64) {
+    /// Takes a job that ends at `now_us`, and charges it if it `is_repeated`.
+    pub fn record_job(&mut self, is_repeated: bool, (cpu_us, wait_us): (u64, u64), now_us: u64) {
         let wait_us = wait_us.saturating_sub(cpu_us + FREE_WAIT_US);
+        self.is_contended = wait_us > 0;
+        if !is_repeated {
+            return;
+        }
         self.repaid_at_us = self.repaid_at_us.max(now_us) + (WAIT_PRICE * wait_us).min(CPU_PRICE * cpu_us);
         self.stalled_since_us = now_us;
     }
 
-    /// Returns whether a repeated job may start.
-    pub fn poll(&mut self, full_height: Height, timers: &mut Timers) -> bool {
+    pub fn poll(&mut self, full_height: Height, timers: &mut Timers) -> WorkerLoad {
         if std::mem::replace(&mut self.full_height, full_height) != full_height {
             self.stalled_since_us = timers.now.monotonic_us;
         }
-        timers.poll(self.repaid_at_us.saturating_sub(BURST_US).min(self.stalled_since_us + MAX_STALL_US))
+        let allows_repetition =
+            timers.poll(self.repaid_at_us.saturating_sub(BURST_US).min(self.stalled_since_us + MAX_STALL_US));
+        WorkerLoad { is_contended: self.is_contended, allows_repetition }
     }
 }
 
@@ -53,10 +66,10 @@ mod tests {
         let (mut budget, mut now_us, mut job_count) = (RepetitionBudget::default(), 0, 0);
         while now_us < 60_000_000 {
             let mut timers = Timers::new(Time { monotonic_us: now_us, wall_us: 0 });
-            let is_allowed = budget.poll(Height(get_height(now_us)), &mut timers);
+            let is_allowed = budget.poll(Height(get_height(now_us)), &mut timers).allows_repetition;
             now_us += 5_000 + wait_us;
             if is_allowed {
-                budget.charge_job(5_000, wait_us, now_us);
+                budget.record_job(true, (5_000, wait_us), now_us);
                 job_count += 1;
             }
         }

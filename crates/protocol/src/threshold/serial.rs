@@ -6,7 +6,10 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
 use tiercert_types::{FullCertificate, ValidatorIndex};
 
-use super::session::{BlockStatus, Session, Strategy};
+use super::{
+    repetition::WorkerLoad,
+    session::{BlockStatus, Session, Strategy},
+};
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
@@ -60,13 +63,24 @@ impl Session for SerialSession {
         }
     }
 
-    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, _: &mut Outbox) -> Option<Task> {
+    fn take_task(
+        &mut self,
+        status: BlockStatus<'_>,
+        _: WorkerLoad,
+        context: &Context,
+        _: &mut Outbox,
+    ) -> Option<(Task, bool)> {
         let (validator_count, threshold) = (context.config.validator_count, context.config.threshold);
         let is_ready = status.is_oldest && status.preliminary.is_some() && self.shares.len() >= threshold;
-        (is_ready && std::mem::take(&mut self.is_changed)).then(|| Task::CombineSerially {
-            shares: self.shares.clone().into_iter().collect(),
-            validator_count,
-            threshold,
+        (is_ready && std::mem::take(&mut self.is_changed)).then(|| {
+            (
+                Task::CombineSerially {
+                    shares: self.shares.clone().into_iter().collect(),
+                    validator_count,
+                    threshold,
+                },
+                false,
+            )
         })
     }
 

@@ -6,7 +6,7 @@ use tiercert_consensus::{BlockId, Verified};
 use tiercert_crypto::Share;
 use tiercert_types::{Certificate, Height, ValidatorIndex, View};
 
-use super::history::MergeHistory;
+use super::{history::MergeHistory, repetition::WorkerLoad};
 use crate::{
     job::{Outcome, Task},
     keys::Verifier,
@@ -60,17 +60,14 @@ pub trait Session: Send {
         outbox: &mut Outbox,
     );
 
-    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task>;
-
-    /// Returns a task whose work may already be done elsewhere, which `take_task` leaves out.
-    fn take_repeated_task(
+    /// Returns a task, and whether its work may already be done elsewhere.
+    fn take_task(
         &mut self,
-        _status: BlockStatus<'_>,
-        _context: &Context,
-        _outbox: &mut Outbox,
-    ) -> Option<Task> {
-        None
-    }
+        status: BlockStatus<'_>,
+        load: WorkerLoad,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) -> Option<(Task, bool)>;
 
     fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox);
 

@@ -17,6 +17,7 @@ use super::{
     coordinator::Coordinator,
     history::MergeHistory,
     merger::Merger,
+    repetition::WorkerLoad,
     session::{BlockStatus, Session, Strategy},
 };
 use crate::{
@@ -101,22 +102,17 @@ impl Session for ShardedSession {
     }
 
     /// Merges come first, since they complete a certificate.
-    fn take_task(&mut self, status: BlockStatus<'_>, context: &Context, outbox: &mut Outbox) -> Option<Task> {
-        self.merger
-            .take_task(status, context, outbox)
-            .or_else(|| self.coordinator.take_task())
-            .or_else(|| self.checker.take_task(status, context, &mut outbox.timers))
-    }
-
-    fn take_repeated_task(
+    fn take_task(
         &mut self,
         status: BlockStatus<'_>,
+        load: WorkerLoad,
         context: &Context,
         outbox: &mut Outbox,
-    ) -> Option<Task> {
+    ) -> Option<(Task, bool)> {
         self.merger
-            .take_repeated_task(context, outbox)
-            .or_else(|| self.checker.take_repeated_task(status, context, &mut outbox.timers))
+            .take_task(status, load, context, outbox)
+            .or_else(|| Some((self.coordinator.take_task()?, false)))
+            .or_else(|| self.checker.take_task(status, load, context, &mut outbox.timers))
     }
 
     fn handle_outcome(&mut self, outcome: Outcome, context: &Context, outbox: &mut Outbox) {
