@@ -12,6 +12,9 @@ promptly as before. [An earlier limit](overloaded-hosts.md) of one hedge a secon
 
 A late Rust stream doubles its delay before probes and its tolerance for a trailing endpoint, until a block is in time. After its first timeout, a TypeScript stream leaves an endpoint only for a proof of the next height, or after eight timeouts.
 
+**What failed.** At first a TypeScript wait that timed out needed a token too, and otherwise stayed at its endpoint. An independent test, by a model, then had 130 of 200 submissions wait over 10 s at one that drops transactions,
+where all had taken 5 s. Now it moves without a token, as in Rust. So in a chain that takes over 4 s, each submission still goes to one more endpoint every 4 s.
+
 **Cost.** Beyond 32 open submissions, the others leave a frozen endpoint after 0.9 s of silence instead of 0.1 to 0.2 s. A stream that was refused for long finds a recovered endpoint up to 4 s later.
 A submission without retries fails after one slow 429, although another endpoint might have room. The next one starts there.
 

@@ -3,7 +3,6 @@
 // The validators of a slow chain all refuse or answer late. If each submission went on to every endpoint, the requests would
 // grow with their number, and take the processors from the chain.
 
-import { TimeoutError } from "./attempt.js";
 import { type Endpoint, getErrorCode } from "./http.js";
 
 /** By code, how long an endpoint that has answered so gets no submission that another has refused. */
@@ -105,9 +104,7 @@ export class SubmissionPolicy {
   selectNext(endpoint: Endpoint, error: unknown, candidates: Endpoint[]): Endpoint | undefined {
     const code = getErrorCode(error);
     const retry = candidates.find((other) => other === endpoint);
-    // A further wait at the same endpoint adds no copy to the chain.
-    if (retry && (code === "timeout" || error instanceof TimeoutError))
-      return this.selectHedge(candidates.filter((other) => other !== endpoint)) ?? retry;
+    // An attempt that has timed out needs no token for its successor, since the open requests do not grow.
     if (!isTransientRefusal(error)) return candidates[0];
     this.overloads.recordError(endpoint, error);
     const selected = this.overloads.selectEndpoint(candidates);

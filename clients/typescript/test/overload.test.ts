@@ -48,14 +48,14 @@ for (const [status, code] of [
   );
 }
 
-test("waits that time out move to other endpoints only within the budget", TEST_OPTIONS, async (context) => {
-  const [paths, startMs] = [[] as string[], performance.now()];
-  const handlers = [serveRefusal(504, "timeout"), recordPaths(paths, () => () => {})];
+test("each wait that times out moves on, also beyond the budget", TEST_OPTIONS, async (context) => {
+  const paths: string[] = [];
+  const handlers = [recordPaths(paths, () => serveRefusal(504, "timeout")), () => {}];
   const { client } = await startEndpoints(context, handlers);
   await Promise.allSettled(
     Array.from({ length: 100 }, () => client.submit(client.createTransaction("01"), "full", 1500)),
   );
-  assert(paths.length <= 33 + (performance.now() - startMs) / 1000, `${paths.length} requests`);
+  assert(paths.length <= 100, `${paths.length} requests`);
 });
 
 test(
