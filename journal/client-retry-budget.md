@@ -23,3 +23,15 @@ A submission without retries fails after one slow 429, although another endpoint
 **The light sender.** On several machines the harness gave a named sender the address of its host, which the flood has too. So validators could not tell them apart. It now binds a loopback address of its own, and uses the nodes of its host.
 
 **Tests.** `crates/client/tests/client/overload.rs` and `clients/typescript/test/overload.test.ts`.
+
+## Measurements
+
+Floods of three times a cap on the rate, on one machine that other work kept at a load average of 230 to 370. One run each, and the old build has LTO.
+
+| Validators, and transactions a second | Old: p99 to a refusal, s | New |
+|---|---|---|
+| 13, and 1,800 | 3.59 | 2.13 |
+| 40, and 9,000 | 3.81 | 2.20 |
+| The same, at other times | 4.31 | 7.37, and 328 of 112,168 timed out |
+
+In the last run single requests took up to 9 s, so they waited for a core in the harness or before admission. That was not traced. **A host without CPU time still lets requests time out.**

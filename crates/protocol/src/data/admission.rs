@@ -11,7 +11,7 @@ use super::{
     pool::{Entry, Pool},
     recent_bytes::RecentBytes,
 };
-use crate::{interface::Ticket, overlay::context::Context, time::Timers};
+use crate::{execution::Work, interface::Ticket, overlay::context::Context, time::Timers};
 
 /// A submission waits for this fraction of its lifetime, within the next bounds. The upper one lets an idle lane open its
 /// window for a burst, and is below the timeout of a follower's request.
@@ -99,12 +99,16 @@ impl AdmissionQueue {
         Ok(())
     }
 
-    /// Returns the next submission, for which the caller must [`record_decision`](Self::record_decision).
-    pub fn take_submission(&mut self, context: &Context) -> Option<(Entry, Ticket)> {
+    /// Returns the next submission, for which the caller must [`record_decision`](Self::record_decision). The clients
+    /// get equal parts of the gas of `max_work` too.
+    pub fn take_submission(&mut self, max_work: Work, context: &Context) -> Option<(Entry, Ticket)> {
         while let Some((client, Submission { entry, ticket, timeout_at_us, .. })) = self.submissions.pop() {
             if self.submissions.get_head(client).is_some_and(|next| next.is_light) {
                 self.submissions.prioritize_flow(client);
             }
+            let block_bytes = context.config.parameters.max_block_bytes;
+            self.submissions
+                .charge_flow(client, max_work.convert_gas_to_bytes(entry.gas_wanted, block_bytes));
             if context.now.monotonic_us < timeout_at_us {
                 return Some((entry, ticket));
             }

@@ -77,6 +77,15 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
         }
     }
 
+    /// Delays `flow` as if its last item had been `byte_count` larger.
+    pub fn charge_flow(&mut self, flow: Flow, byte_count: usize) {
+        if let Some(state) = self.flows.get_mut(&flow).filter(|_| byte_count > 0) {
+            self.schedule.remove(&(state.start_time, flow));
+            state.start_time += byte_count as u64;
+            self.schedule.insert((state.start_time, flow));
+        }
+    }
+
     /// Returns the items of `flow`, in their order.
     pub fn remove_flow(&mut self, flow: Flow) -> impl Iterator<Item = T> + use<Flow, T> {
         let items = self.flows.remove(&flow).map(|state| {

@@ -55,8 +55,8 @@ impl Transactions {
             || chain.read_transaction_index().get_height(&entry.id, entry.transaction.expires_at_ms).is_some()
     }
 
-    /// Fails while the full certificates or the application are behind. The lane shows the work of the other entry
-    /// validators, and the pool what has not reached a batch.
+    /// Fails while the full certificates or the application are behind. A lane exceeds its part of the work only
+    /// after the limit has fallen, or if its source does not pace it.
     fn check_backlogs(&self, client: ClientId, chain: &Chain, context: &Context) -> Result<(), Refusal> {
         let has_room = |backlog: Work| {
             // The parts of all entry validators are one block together, so light clients leave each other room.
@@ -67,8 +67,7 @@ impl Transactions {
             };
             backlog.has_room(self.max_work, self.pool.has_little_work(client, share))
         };
-        let has_execution_room = self.max_work == Work::UNLIMITED
-            || (has_room(self.pool.get_work()) && has_room(self.lanes.sum_open_work()));
+        let has_execution_room = self.max_work == Work::UNLIMITED || has_room(self.lanes.sum_open_work());
         if has_execution_room && !chain.get_windows().is_backlog_full() {
             Ok(())
         } else {
@@ -97,6 +96,7 @@ impl Transactions {
 
     fn has_credit(&mut self, context: &Context) -> bool {
         self.pool.get_memory_bytes() < POOL_BLOCK_COUNT * context.config.parameters.max_block_bytes
+            && self.pool.get_work().has_room(self.max_work, false)
             && self.lanes.intake.has_credit(context)
     }
 
@@ -165,12 +165,13 @@ impl Transactions {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        self.lanes.intake.max_work = self.max_work;
         self.lanes.update_source(&self.pool, self.max_work, context, outbox);
         if let Err(refusal) = readiness {
             self.queue.refuse_all(refusal, context);
         }
         while self.has_credit(context)
-            && let Some((entry, ticket)) = self.queue.take_submission(context)
+            && let Some((entry, ticket)) = self.queue.take_submission(self.max_work, context)
         {
             let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
             let result = if is_new {

@@ -13,6 +13,13 @@ const BACKLOG_BLOCK_COUNT: u64 = 5;
 /// The overhead is the least of this many samples, because a stall of the disk can slow two blocks in a row. With more, an
 /// application that has just become slow would keep its old overhead under load, which has no empty blocks.
 const OVERHEAD_SAMPLE_COUNT: usize = 3;
+/// The limit before any block has shown more. Blocks are final before they execute, so a first burst must not exceed what a
+/// slow application executes in a few slots. A fast one raises it with the first block.
+const INITIAL_TRANSACTION_COUNT: u64 = 64;
+/// Until the limit first falls, a block raises it by its cost beyond the overhead, up to this multiple of its count.
+const MAX_GROWTH_FACTOR: u64 = 64;
+/// The latest blocks with transactions, from which their fixed cost is estimated.
+const COST_SAMPLE_COUNT: usize = 32;
 
 /// What a group of transactions takes of a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +30,28 @@ pub struct Work {
 
 impl Work {
     pub const UNLIMITED: Self = Self { transaction_count: u64::MAX, gas: u64::MAX };
+
+    /// The part of `unit` that `self` takes, if `limit` takes all of it. Faulty validators can claim any gas, so the
+    /// result has a bound that no sum over lanes or entries overflows.
+    pub fn scale_to_limit(self, limit: Self, unit: usize) -> usize {
+        let scale = |amount: u64, limit: u64| match limit {
+            u64::MAX => 0,
+            _ => u128::from(amount) * unit as u128 / u128::from(limit.max(1)),
+        };
+        let part = scale(self.transaction_count, limit.transaction_count).max(scale(self.gas, limit.gas));
+        part.min(u32::MAX.into()) as usize
+    }
+
+    /// No claim reaches an unlimited `gas`.
+    pub fn has_reached(self, limit: Self) -> bool {
+        self.transaction_count >= limit.transaction_count
+            || (limit.gas < u64::MAX && self.gas >= limit.gas.max(1))
+    }
+
+    /// What a transaction with `gas` takes of `block_bytes` by that, if a block takes `self`.
+    pub fn convert_gas_to_bytes(self, gas: u64, block_bytes: usize) -> usize {
+        Self { transaction_count: 0, gas }.scale_to_limit(self, block_bytes)
+    }
 
     /// Whether `self`, as a backlog, leaves room for a submission if a block takes `limit`. A light client
     /// gets twice the room, so that a heavy one cannot keep it out.
@@ -52,39 +81,83 @@ impl Sum for Work {
 }
 
 /// Finds the number of transactions that the application executes in time.
-#[derive(Default)]
 pub(super) struct Throughput {
-    /// `None` until two blocks in a row have been too slow.
-    max_transaction_count: Option<u64>,
+    max_transaction_count: u64,
+    /// `MAX_GROWTH_FACTOR`, or 0 once the limit has fallen.
+    growth_factor: u64,
     /// The count that the previous block with transactions suggests, if that block was too slow.
     slow_estimate: Option<u64>,
     /// The durations of the latest blocks that had at most one transaction, the latest first.
     overheads_us: VecDeque<u64>,
+    /// The count and the duration of the latest blocks with transactions.
+    samples: VecDeque<(u64, u64)>,
+    /// What `samples` show of the time that a block with transactions takes, whatever their number.
+    fixed_cost_us: u64,
+}
+
+impl Default for Throughput {
+    fn default() -> Self {
+        let (slow_estimate, overheads_us, samples, fixed_cost_us) = Default::default();
+        Self {
+            max_transaction_count: INITIAL_TRANSACTION_COUNT,
+            growth_factor: MAX_GROWTH_FACTOR,
+            slow_estimate,
+            overheads_us,
+            samples,
+            fixed_cost_us,
+        }
+    }
 }
 
 impl Throughput {
     pub fn get_max_transaction_count(&self) -> u64 {
-        self.max_transaction_count.unwrap_or(u64::MAX)
+        self.max_transaction_count
+    }
+
+    /// Takes the least intercept of the lines through two samples whose counts differ by a third, so that neither a
+    /// stall nor costlier transactions pass for a fixed cost. Without such a pair the estimate stays.
+    fn update_fixed_cost(&mut self, sample: (u64, u64)) {
+        self.samples.truncate(COST_SAMPLE_COUNT - 1);
+        self.samples.push_front(sample);
+        let intercepts = self.samples.iter().flat_map(|&(count, duration_us)| {
+            let larger = self.samples.iter().filter(move |(other_count, _)| 3 * other_count >= 4 * count);
+            larger.map(move |&(other_count, other_us)| {
+                duration_us
+                    .saturating_sub(other_us.saturating_sub(duration_us) * count / (other_count - count))
+            })
+        });
+        let durations_us = self.samples.iter().map(|&(_, duration_us)| duration_us);
+        self.fixed_cost_us = durations_us.fold(intercepts.min().unwrap_or(self.fixed_cost_us), u64::min);
     }
 
     /// One slow block may have met a slow sync, so only two lower the limit. Any block that shows more raises it.
     pub fn record_cost(&mut self, cost: ExecutionCost, block_interval_us: u64) {
-        if cost.transaction_count <= 1 {
-            self.overheads_us.truncate(OVERHEAD_SAMPLE_COUNT - 1);
-            self.overheads_us.push_front(cost.duration_us);
+        let (count, duration_us) = (u64::from(cost.transaction_count), cost.duration_us.max(1));
+        if count > 0 {
+            self.update_fixed_cost((count, duration_us));
         }
-        if cost.transaction_count == 0 {
+        if count <= 1 {
+            self.overheads_us.truncate(OVERHEAD_SAMPLE_COUNT - 1);
+            self.overheads_us.push_front(duration_us);
+        }
+        if count == 0 {
             return;
         }
-        // Smaller blocks would not help an application whose empty blocks are slow.
-        let overhead_us = self.overheads_us.iter().min().unwrap_or(&0);
+        // Smaller blocks would not shorten the overhead.
+        let overhead_us = self.fixed_cost_us.max(*self.overheads_us.iter().min().unwrap_or(&0));
         let target_us = (block_interval_us * EXECUTION_PERCENT / 100).max(2 * overhead_us);
-        let estimate = (u64::from(cost.transaction_count) * target_us / cost.duration_us.max(1)).max(1);
-        let slow_estimate = (cost.duration_us > target_us).then_some(estimate);
+        let marginal_estimate =
+            count * (target_us - overhead_us) / duration_us.saturating_sub(overhead_us).max(1);
+        let estimate =
+            (count * target_us / duration_us).max(marginal_estimate.min(self.growth_factor * count)).max(1);
+        let slow_estimate = (duration_us > target_us).then_some(estimate);
         self.max_transaction_count =
             match std::mem::replace(&mut self.slow_estimate, slow_estimate).zip(slow_estimate) {
-                Some((previous, latest)) => Some(previous.max(latest)),
-                None => self.max_transaction_count.map(|count| count.max(estimate)),
+                Some((previous, latest)) => {
+                    self.growth_factor = 0;
+                    previous.max(latest)
+                }
+                None => self.max_transaction_count.max(estimate),
             };
     }
 }
@@ -93,9 +166,35 @@ impl Throughput {
 mod tests {
     use super::*;
 
-    /// A known issue: only blocks of at most one transaction measure the fixed cost.
+    /// Executes full blocks, and returns the limit after each.
+    fn list_limits(block_count: u64, compute_duration_us: impl Fn(u64, u64) -> u64) -> Vec<u64> {
+        let mut throughput = Throughput::default();
+        throughput
+            .record_cost(ExecutionCost { app_height: 1, transaction_count: 0, duration_us: 5000 }, 500_000);
+        let execute_block = |index| {
+            let count = throughput.get_max_transaction_count();
+            let (transaction_count, duration_us) = (count as u32, compute_duration_us(index, count));
+            throughput.record_cost(ExecutionCost { app_height: 1, transaction_count, duration_us }, 500_000);
+            throughput.get_max_transaction_count()
+        };
+        (0..block_count).map(execute_block).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "the limit is below the load")]
+    fn first_burst_is_limited_and_a_fast_application_reaches_its_rate_in_two_blocks() {
+        assert_eq!(list_limits(2, |_, count| 5000 + 10_000 * count), [64, 39]);
+        assert_eq!(list_limits(2, |_, count| 5000 + 10 * count), [4539, 39_500]);
+    }
+
+    #[test]
+    fn stalls_and_costlier_transactions_are_no_fixed_cost() {
+        let limits = list_limits(200, |index, count| {
+            5000 + count * if index < 50 { 1000 } else { 4000 } + if index % 7 == 0 { 900_000 } else { 0 }
+        });
+        assert!(limits[55..].iter().all(|limit| (90..=100).contains(limit)), "{limits:?}");
+    }
+
+    #[test]
     fn fixed_cost_of_blocks_with_transactions_keeps_the_limit_above_the_load() {
         let mut throughput = Throughput::default();
         throughput

@@ -418,6 +418,61 @@ fn light_client_with_pending_transactions_is_accepted_beside_a_full_gas_backlog(
 }
 
 #[test]
+fn overload_of_gas_or_execution_at_all_validators_neither_delays_nor_refuses_a_light_client() -> TestResult {
+    for behavior in [
+        ApplicationBehavior { max_block_gas: Some(10_000), ..Default::default() },
+        ApplicationBehavior { transaction_us: 10 * MILLISECOND, ..Default::default() },
+    ] {
+        let mut simulation = start_with_application(Config::new(10))?;
+        restart_applications(&mut simulation, 0..10, behavior);
+        simulation.run_for(SECOND)?;
+        let mut light_ids = Vec::new();
+        for step in 0..40 {
+            for entry in (0..2000).map(|index| index / 200) {
+                let result = submit_transaction(&mut simulation, entry);
+                assert!(matches!(result, Ok(()) | Err(Refusal::Overloaded)), "{result:?} in step {step}");
+            }
+            let transaction = simulation.create_transaction(100, 60_000);
+            assert_eq!(
+                simulation.submit_as(ClientId(1), step % 10, &transaction),
+                Some(Ok(())),
+                "step {step}"
+            );
+            light_ids.push(transaction.compute_id());
+            simulation.run_for(500 * MILLISECOND)?;
+            // After the first blocks, which measure the application, each is final within 5 s.
+            if let Some(index) = step.checked_sub(10).filter(|&index| index >= 10) {
+                assert!(simulation.is_included(&light_ids[index]), "the transaction of step {index} is late");
+            }
+        }
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn client_whose_transactions_take_a_block_of_gas_each_leaves_another_its_part() -> TestResult {
+    let mut simulation = start_with_application(Config::new(4))?;
+    let behavior = ApplicationBehavior { max_block_gas: Some(3000), ..Default::default() };
+    restart_applications(&mut simulation, 0..4, behavior);
+    simulation.run_for(SECOND)?;
+    let mut small_ids = Vec::new();
+    for _ in 0..200 {
+        let [large, small] =
+            [3000, 20].map(|payload_bytes| simulation.create_transaction(payload_bytes, 60_000));
+        simulation.submit(0, &large);
+        simulation.submit_as(ClientId(1), 0, &small);
+        small_ids.push(small.compute_id());
+        simulation.run_for(100 * MILLISECOND)?;
+    }
+    // The first ones alternate in the lane and take a block each, so that the backlog refuses a few.
+    simulation.wait_until("the small transactions are final", 10 * SECOND, |simulation| {
+        small_ids[100..].iter().all(|id| simulation.is_included(id))
+    })?;
+    simulation.finish()
+}
+
+#[test]
 fn transaction_with_the_gas_of_a_whole_block_is_not_starved_by_other_lanes() -> TestResult {
     let mut simulation = start_with_application(Config::new(13))?;
     let behavior = ApplicationBehavior { max_block_gas: Some(3000), ..Default::default() };

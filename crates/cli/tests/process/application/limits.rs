@@ -9,9 +9,6 @@ use tiercert_types::{ApplicationState, Level, Transaction};
 use super::cluster::{ApplicationCluster, FOLLOWER, build_transaction};
 use crate::support::*;
 
-/// Single submissions exceed the 80 transactions a second of the slow application only while a request takes under 12 ms.
-const OVERLOAD_BATCH_LENGTH: usize = 20;
-
 impl ApplicationCluster {
     /// Submits `transactions` in order until validator 0 has accepted all, and returns the number of refusals for overload.
     fn submit_in_batches(&self, transactions: &[Transaction], batch_length: usize) -> usize {
@@ -37,7 +34,8 @@ impl ApplicationCluster {
         let accepted = Vec::from_iter(
             (0..accepted_count).map(|number| build_transaction(&format!("{prefix:10}{number:10}"))),
         );
-        let refusal_count = self.submit_in_batches(&accepted, OVERLOAD_BATCH_LENGTH);
+        // A batch that the chain takes within the 2 s of the admission only waits.
+        let refusal_count = self.submit_in_batches(&accepted, accepted_count);
         self.execute_transaction(0, accepted.last().unwrap(), Level::Full);
         let proofs = Vec::from_iter(accepted.iter().map(|own| self.execute_transaction(0, own, Level::Full)));
         assert!(proofs.is_sorted_by_key(|proof| (proof.execution.height, proof.index)));
@@ -57,7 +55,7 @@ fn blocks_keep_to_max_block_gas_and_the_excess_is_refused() {
         nodes.execute_transaction(0, &build_transaction(&"a".repeat(110)), Level::Full).result.code,
         0
     );
-    let counts = nodes.apply_overload("gas", 80);
+    let counts = nodes.apply_overload("gas", 160);
     assert_eq!(counts.iter().max(), Some(&5), "{counts:?}");
 }
 
@@ -73,7 +71,7 @@ fn blocks_keep_to_what_the_application_executes_in_a_slot_and_the_excess_is_refu
         (0..FOLLOWER)
             .for_each(|index| drop(nodes.execute_transaction(index, &transactions[59], Level::Full)));
     }
-    let counts = nodes.apply_overload("slow", 300);
+    let counts = nodes.apply_overload("slow", 500);
     assert!(counts[counts.len() / 2..].iter().all(|&count| count < 32), "{counts:?}");
 }
 

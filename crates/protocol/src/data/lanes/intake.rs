@@ -10,8 +10,9 @@ use tiercert_types::{Block, ValidatorIndex};
 use super::{
     cuts::Cuts,
     failover::{FailedSources, LaneState, Progress},
+    limit_work,
     offers::Offers,
-    publisher::{get_max_batch_bytes, scale_to_batch},
+    publisher::{compute_full_batch_work, get_max_batch_bytes},
     store::Store,
     stream::{MAX_INTERVAL_US, MIN_INTERVAL_US, StreamSender},
     window::LIMITED_US,
@@ -22,6 +23,7 @@ use crate::{
         pool::{Entry, EntryId, Pool},
         recent_bytes::RecentBytes,
     },
+    execution::Work,
     message::{LaneEntry, LaneMessage, Message},
     overlay::{context::Context, outbox::Outbox, roles::LARGE_SET_SIZE},
 };
@@ -61,6 +63,8 @@ struct Stream {
 }
 
 pub struct Intake {
+    /// What the application allows for one block.
+    pub max_work: Work,
     source: Option<ValidatorIndex>,
     failed_sources: FailedSources,
     stream: Stream,
@@ -86,10 +90,12 @@ fn get_own_min_bytes(context: &Context) -> usize {
     get_min_window_bytes(context).div_ceil(context.config.topology.regions[context.config.region].len())
 }
 
-/// What `entry` takes of a window: its size, or more if a batch holds so few transactions that their number is the limit.
-fn compute_weight(entry: &Entry, context: &Context) -> usize {
-    let batch_count = scale_to_batch(context.config.get_max_transaction_count(), context);
-    entry.transaction.get_encoded_size().max(get_min_window_bytes(context) / batch_count)
+/// What `entry` takes of a window: its size, or more if the number or the gas of transactions limits a batch.
+fn compute_weight(entry: &Entry, max_work: Work, context: &Context) -> usize {
+    let (work, window_bytes) =
+        (Work { transaction_count: 1, gas: entry.gas_wanted }, get_min_window_bytes(context));
+    let batch_work = compute_full_batch_work(limit_work(max_work, context), context);
+    entry.transaction.get_encoded_size().max(work.scale_to_limit(batch_work, window_bytes))
 }
 
 /// The time until the next message. It shrinks as the moment nears at which a source must reach the farthest proposer.
@@ -102,11 +108,20 @@ fn compute_interval_us(context: &Context) -> u64 {
 impl Intake {
     pub fn new(hedges: Offers) -> Self {
         let (source, failed_sources, stream, taken_bytes, last_hedged_id) = Default::default();
-        Self { source, failed_sources, stream, taken_bytes, finality_us: 0, hedges, last_hedged_id }
+        Self {
+            max_work: Work::UNLIMITED,
+            source,
+            failed_sources,
+            stream,
+            taken_bytes,
+            finality_us: 0,
+            hedges,
+            last_hedged_id,
+        }
     }
 
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry, context: &Context) {
-        let (stream, weight) = (&mut self.stream, compute_weight(entry, context));
+        let (stream, weight) = (&mut self.stream, compute_weight(entry, self.max_work, context));
         // ORDER: that of the pool, also between clients, since one client may resend what another has submitted.
         debug_assert!(stream.unsent.back().is_none_or(|&(last_id, _)| last_id < entry_id));
         stream.unsent.push_back((entry_id, weight));

@@ -9,6 +9,7 @@ use crate::{
     chain::Chain,
     coding::StripeLayout,
     data::{assembly::Assembly, sources::count_batch_relays, tree::plan_transits},
+    execution::Work,
     keys::Signer,
     message::{BatchHeader, BatchId, LaneEntry, LaneMessage, Message, Sequence},
     overlay::{context::Context, outbox::Outbox},
@@ -26,6 +27,13 @@ pub const INFORMED_VIEW_COUNT: u64 = 3;
 /// Returns the most that a batch takes of a block's `limit`: half of its lane's part.
 pub fn scale_to_batch(limit: usize, context: &Context) -> usize {
     limit.div_ceil(2 * context.config.topology.region_count)
+}
+
+/// A batch ends with the transaction that reaches this, if a block takes `max_work`.
+pub fn compute_full_batch_work(max_work: Work, context: &Context) -> Work {
+    let [transaction_count, gas] = [max_work.transaction_count, max_work.gas]
+        .map(|limit| if limit == u64::MAX { limit } else { scale_to_batch(limit as usize, context) as u64 });
+    Work { transaction_count, gas }
 }
 
 pub fn get_max_batch_bytes(context: &Context) -> usize {

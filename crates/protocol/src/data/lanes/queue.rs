@@ -8,6 +8,7 @@ use super::stream::{StreamReceiver, get_memory_bytes, sum_cost_us};
 use crate::{
     budget::get_transaction_cost_us,
     data::{fair_queue::FairQueue, recent_bytes::RecentBytes},
+    execution::Work,
     message::{LaneEntry, LaneMessage, Message, Segment},
     overlay::{context::Context, outbox::Outbox},
 };
@@ -135,8 +136,11 @@ impl Queue {
         self.streams.entry(sender).and_modify(|stream| stream.receiver.close());
     }
 
-    pub fn take_entry(&mut self) -> Option<(ValidatorIndex, LaneEntry)> {
+    /// The senders get equal parts of the gas of `max_work` too.
+    pub fn take_entry(&mut self, max_work: Work, context: &Context) -> Option<(ValidatorIndex, LaneEntry)> {
         let (sender, (stream_id, entry)) = self.entries.pop()?;
+        let block_bytes = context.config.parameters.max_block_bytes;
+        self.entries.charge_flow(sender, max_work.convert_gas_to_bytes(entry.gas, block_bytes));
         if let Some(stream) = self.streams.get_mut(&sender).filter(|stream| stream.stream_id == stream_id) {
             stream.taken_count += 1;
             self.due_receipts.extend(stream.is_subscribed.then_some(sender));

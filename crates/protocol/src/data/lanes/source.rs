@@ -10,7 +10,7 @@ use super::{
     closing::find_closing,
     misses::Misses,
     offers::Offers,
-    publisher::{MAX_BATCH_BYTES, Publisher, scale_to_batch},
+    publisher::{MAX_BATCH_BYTES, Publisher, compute_full_batch_work, scale_to_batch},
     queue::Queue,
     store::{Lane, Store},
 };
@@ -195,11 +195,11 @@ impl Source {
             || (!self.is_offering && self.received_bytes.sum_bytes(context) > 2 * final_bytes)
     }
 
-    /// Takes entries from the queue until `ordered` has `max_bytes` or `max_count`, and drops those that no block may hold.
+    /// Takes entries from the queue until `ordered` has `max_bytes` or `max_work`, and drops those that no block may hold.
     fn take_entries(
         &mut self,
         max_bytes: usize,
-        max_count: usize,
+        (max_work, block_work): (Work, Work),
         store: &Store,
         chain: &Chain,
         context: &Context,
@@ -210,8 +210,8 @@ impl Source {
         let now_ms = context.get_cluster_time().wall_us / 1000;
         let last_ms = slots.get_time_ms(chain.get_latest().block.header.slot + 1).max(now_ms);
         while self.ordered_bytes < max_bytes
-            && self.ordered.len() < max_count
-            && let Some((sender, entry)) = self.queue.take_entry()
+            && !self.ordered_work.has_reached(max_work)
+            && let Some((sender, entry)) = self.queue.take_entry(block_work, context)
         {
             let expires_at_ms = entry.transaction.expires_at_ms;
             if expires_at_ms > last_ms + MAX_BLOCK_EXPIRY_MS {
@@ -313,7 +313,7 @@ impl Source {
             self.switch_mode(store, context);
         }
         if self.is_offering {
-            self.take_entries(usize::MAX, usize::MAX, store, chain, context);
+            self.take_entries(usize::MAX, (Work::UNLIMITED, limits.max_work), store, chain, context);
             let iter_from = |first_number| {
                 let first_index = self.ordered.partition_point(|ordered| ordered.number < first_number);
                 self.ordered.range(first_index..).map(|ordered| (ordered.number, ordered.entry.clone()))
@@ -344,8 +344,8 @@ impl Source {
         );
         let slack_bytes = store.slack_bytes.map_or(usize::MAX, |limit| scale_to_batch(limit, context));
         let full_bytes = self.publisher.compute_full_batch_bytes(context).min(slack_bytes);
-        let full_count = scale_to_batch(context.config.get_max_transaction_count(), context);
-        self.take_entries(full_bytes, full_count, store, chain, context);
+        let full_work = compute_full_batch_work(limits.max_work, context);
+        self.take_entries(full_bytes, (full_work, limits.max_work), store, chain, context);
         if self.ordered.is_empty() {
             return;
         }
@@ -359,17 +359,22 @@ impl Source {
         let is_closing = outbox.timers.poll(closes_at_us);
         let is_due = is_closing
             || batch_bytes == MAX_BATCH_BYTES
-            || ((batch_bytes == full_bytes || self.ordered.len() >= full_count)
+            || ((batch_bytes == full_bytes || self.ordered_work.has_reached(full_work))
                 && outbox.timers.poll(self.sealed_at_us + MIN_BATCH_INTERVAL_US));
+        if is_due && store.is_own_lane_work_full(limits.max_work, context) {
+            return self.publisher.window.limit_lane(context);
+        }
         if !is_due || !self.publisher.poll_room(batch_bytes, store, context, &mut outbox.timers) {
             return;
         }
         let (mut entries, end_bytes) = (Vec::new(), self.ordered_bytes - batch_bytes);
+        let mut batch_work = Work::default();
         while self.ordered_bytes > end_bytes
-            && entries.len() < full_count
+            && !batch_work.has_reached(full_work)
             && let Some(OrderedEntry { entry, .. }) = self.ordered.pop_front()
         {
             self.ordered_bytes -= entry.transaction.get_encoded_size();
+            batch_work = batch_work + Work { transaction_count: 1, gas: entry.gas };
             entries.push(entry);
         }
         self.retain_entries(|_| true);

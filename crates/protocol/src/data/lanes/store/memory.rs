@@ -12,6 +12,7 @@
 
 use super::{Batch, Lane, Store};
 use crate::{
+    execution::Work,
     message::{BatchHeader, BatchId, Cut},
     overlay::context::Context,
 };
@@ -84,6 +85,16 @@ impl Store {
         let max_total = MAX_OPEN_BLOCK_COUNT * context.config.parameters.max_block_bytes;
         own.iter_open_batches().count() >= MAX_OPEN_BATCH_COUNT
             || exceeds_share(measure_lane(own), &amounts, max_total)
+    }
+
+    /// Likewise by what the application takes in one block, so that the excess waits for admission and not in the lanes.
+    pub fn is_own_lane_work_full(&self, max_work: Work, context: &Context) -> bool {
+        let block_bytes = context.config.parameters.max_block_bytes;
+        let measure_lane = |lane: &Lane| lane.sum_open_work().scale_to_limit(max_work, block_bytes);
+        self.get_lane(context.config.index).is_some_and(|own| {
+            let amounts = Vec::from_iter(self.lanes.values().map(measure_lane));
+            exceeds_share(measure_lane(own), &amounts, MAX_OPEN_BLOCK_COUNT * block_bytes)
+        })
     }
 
     /// Whether the cut of the current view names the batch `id`, which is then admitted without room.
