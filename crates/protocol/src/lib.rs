@@ -21,6 +21,7 @@ mod data;
 mod drain;
 mod endorsements;
 mod execution;
+mod failover_budget;
 pub mod follower;
 mod forced_handover;
 mod freshness;

@@ -40,6 +40,8 @@ pub struct Connections {
     round: Round,
     /// The start of the first round of the current view.
     overdue_since_us: Option<u64>,
+    /// Whether a timeout in the current view has caused no round yet, because the view has not stalled.
+    has_deferred_timeout: bool,
 }
 
 /// The peers that this validator sends to, each hop with `standby_count` further candidates.
@@ -82,12 +84,19 @@ impl Connections {
         let now_us = context.now.monotonic_us;
         if previous.0 != view {
             (self.overdue_since_us, round.end_us) = (None, round.end_us.min(now_us + timeouts.hedge_us));
-            round.has_progressed = true;
+            (round.has_progressed, self.has_deferred_timeout) = (true, false);
         }
+        // On a slow host, a first timeout in a running chain shows a busy holder. Probes would add to its work.
+        let has_timeout = outbox.take_overdue() || self.has_deferred_timeout;
+        let is_repeated = std::mem::take(&mut outbox.has_repeated_timeout);
+        let is_stalled = (timeouts.is_host_slow() && has_timeout || timeouts.are_shortened_by_stall())
+            && outbox.timers.poll(timeouts.get_stall_time_us());
+        let is_overdue = has_timeout && (is_repeated || is_stalled || !timeouts.is_host_slow());
+        self.has_deferred_timeout = has_timeout && !is_overdue;
         let is_open = now_us < round.end_us;
         let is_due = round.widen_at_us.take_if(|widen_at_us| outbox.timers.poll(*widen_at_us)).is_some();
         let mut peers = Vec::new();
-        if outbox.take_overdue() && !is_open && !timeouts.is_sync_overdue() {
+        if is_overdue && !is_open && !timeouts.is_sync_overdue() {
             let overdue_us = now_us - *self.overdue_since_us.get_or_insert(now_us);
             *round = Round {
                 probed: BTreeSet::new(),

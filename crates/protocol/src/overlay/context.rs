@@ -69,6 +69,7 @@ impl Context {
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
         self.failures.set_time(now.monotonic_us);
+        self.timeouts.set_time(now.monotonic_us);
     }
 
     /// The time with a corrected wall clock. Peers can influence it, so no vote may depend on it.
@@ -97,6 +98,9 @@ impl Context {
 
     /// Makes `view` the current view, with the roles of the `latest` prepared block.
     pub fn update_roles(&mut self, view: View, latest: &Metadata) {
+        if view > self.roles.get_view() {
+            self.timeouts.enter_view(self.now.monotonic_us);
+        }
         self.roles.update(view, latest.get_active());
     }
 

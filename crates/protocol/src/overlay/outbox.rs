@@ -57,6 +57,8 @@ pub struct Outbox {
     /// The recipients of votes and shares, which now owe their certificates.
     contributions: Vec<(Goal, ValidatorIndex)>,
     is_overdue: bool,
+    /// Whether a vote or share has timed out twice since the last probes were considered.
+    pub(super) has_repeated_timeout: bool,
     /// Whether the validator sends only what [`restrict_message`] allows.
     pub is_silent: bool,
     pub commit_gate: CommitGate,
@@ -75,6 +77,7 @@ impl Outbox {
             reports: Vec::new(),
             contributions: Vec::new(),
             is_overdue: false,
+            has_repeated_timeout: false,
             is_silent: false,
             commit_gate: CommitGate::default(),
             paused_peers: PausedPeers::default(),

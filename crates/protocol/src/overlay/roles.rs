@@ -315,6 +315,10 @@ impl RoleCache {
         Self { topology, view: View::ZERO, active_sets, computed: RefCell::default() }
     }
 
+    pub fn get_view(&self) -> View {
+        self.view
+    }
+
     /// Makes `view` the current view, with roles drawn from `active`.
     pub fn update(&mut self, view: View, active: Bitmap) {
         self.view = view;

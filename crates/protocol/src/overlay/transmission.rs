@@ -64,8 +64,9 @@ impl Transmission {
             if backoff.get_attempt_count() == 0 {
                 backoff.reschedule(*started_at_us + timeout_us);
             }
-            if backoff.poll(timeout_us, &mut outbox.timers).is_some() {
+            if let Some(attempt) = backoff.poll(timeout_us, &mut outbox.timers) {
                 outbox.report_overdue();
+                outbox.has_repeated_timeout |= attempt > 0;
                 self.mark_changed();
             }
         }
