@@ -45,3 +45,22 @@ It is commit 4ba11315, which is in the history of main, although its changes are
   By the code, a merger's report is timed at every height of a backlog, and each standby coordinator that it reaches starts a merge. The timer of a share also runs while two lower heights are checked.
 
 **Next:** try the bounded waits for stored blocks and the refusal alone, which change no hedge. Then keep the timers of surveys, nonces and probes at the full stretch, and make only the hedges prompt.
+
+## A second attempt
+
+The 24.8 was not traced, but [the work of a starved machine](bug-starvation-raises-work-per-block.md) was. The second attempt is the commit "Try shortening a starved host's timeouts in a stall, within a budget".
+It changes no timeout while views are timely. If they were timely at the same lateness, that lateness does not explain a stall. So a stall divides `hedge_us` and `local_us` by the stretch of the last
+timely view, for up to 16 s that only timely views refill.
+
+| Simulated, 4 seeds: median and worst halt, s | Beside a starved host, limit 4 | If it lacks blocks, limit 6 |
+|---|---|---|
+| A stall shortens `hedge_us` to 750 ms | 3.4 and 4.5 | 9.3 and 9.7 |
+| To 450 ms, and `local_us` to 75 | 2.5 and 2.6 | 6.1 and 10.2 |
+| That, only after 8 timely views with late timers | 2.6 and 2.8 | 7.5 and 10.4 |
+
+Probing despite an overdue sync changed nothing, and neither did charging a long view less. A cap on the view's slack gained at most 0.2 s. The halt of 10 s had short timeouts and no gap between views above 4.2 s.
+
+**Why it is not merged:** `host_that_is_10_times_slower_makes_no_work` fails with 450 ms, with 64 messages for a validator and block against 41 when healthy. It passed with 750 ms, on an earlier base.
+The guess was that the first views of a sudden overload are still timely, but the last row fails too. **Next:** log when that test's validators have a budget.
+
+Only one part is merged: on a slow host, a first timeout causes probes only if its view stalls.

@@ -21,7 +21,6 @@ mod data;
 mod drain;
 mod endorsements;
 mod execution;
-mod failover_budget;
 pub mod follower;
 mod forced_handover;
 mod freshness;

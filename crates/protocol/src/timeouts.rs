@@ -2,9 +2,9 @@
 //!
 //! `hedge_us` follows the measured time from a vote or share to its certificate. `local_us` follows the part of that
 //! which the network does not explain. Both also follow the time of this validator's own syncs, and the lateness of its
-//! timers, unless the [`FailoverBudget`] shortens them.
+//! timers.
 
-use crate::{config::Config, failover_budget::FailoverBudget, topology::LARGE_SET_SIZE};
+use crate::{config::Config, topology::LARGE_SET_SIZE};
 
 /// For how long a peer counts as failed, at least, unless it shows that it works.
 pub const FAILURE_US: u64 = 60_000_000;
@@ -42,9 +42,10 @@ const MAX_LOCAL_SLOWDOWN: u64 = 8;
 /// What each validator adds to the period of repeated surveys, which bounds their share of a crowded host's CPU.
 const PERIOD_US_PER_VALIDATOR: u64 = 5_000;
 
-/// A stall shortens only a `hedge_us` above this multiple of its least value. A lower one is shorter than a view, and a cluster
-/// that is saturated as a whole can have timely views with it.
-const MIN_OMITTED_SLOWDOWN: u64 = 4;
+/// The weight of the latest view in the mean duration is the inverse of this.
+const MEAN_VIEW_COUNT: u64 = 8;
+/// A view counts in that mean with at most this many block intervals.
+const MAX_VIEW_INTERVAL_COUNT: u64 = 4;
 
 /// A test of the links lasts at least this many times `hedge_us`.
 const MIN_ROUND_HEDGE_COUNT: u64 = 6;
@@ -113,9 +114,8 @@ pub struct Timeouts {
     certificate_samples: Samples,
     sync_samples: Samples,
     lateness_samples: Samples,
-    failover_budget: FailoverBudget,
-    /// See [`FailoverBudget::get_omitted_hedge_us`].
-    omitted_hedge_us: u64,
+    view_entered_at_us: u64,
+    mean_view_us: u64,
     /// The age of the outstanding sync if that is overdue, and otherwise 0.
     syncing_us: u64,
     /// What the pacemaker adds to the timeout of a view.
@@ -172,8 +172,8 @@ impl Timeouts {
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
             lateness_samples: Samples::default(),
-            failover_budget: FailoverBudget::new(block_interval_us, 2 * delay_us),
-            omitted_hedge_us: 0,
+            view_entered_at_us: 0,
+            mean_view_us: block_interval_us,
             syncing_us: 0,
             view_slack_us: 0,
         };
@@ -185,44 +185,19 @@ impl Timeouts {
     pub fn continue_from(&mut self, previous: &Self) {
         (self.certificate_samples, self.sync_samples, self.lateness_samples) =
             (previous.certificate_samples, previous.sync_samples, previous.lateness_samples);
-        self.failover_budget.continue_from(&previous.failover_budget);
+        (self.view_entered_at_us, self.mean_view_us) = (previous.view_entered_at_us, previous.mean_view_us);
         self.apply_samples();
     }
 
-    pub fn set_time(&mut self, now_us: u64) {
-        let omitted_hedge_us = self.failover_budget.get_omitted_hedge_us(now_us);
-        if std::mem::replace(&mut self.omitted_hedge_us, omitted_hedge_us) != omitted_hedge_us {
-            self.apply_samples();
-        }
-    }
-
     pub fn enter_view(&mut self, now_us: u64) {
-        let min_us = MIN_OMITTED_SLOWDOWN * get_base_hedge_us(self.delay_us);
-        let late_hedge_us = Some(self.get_late_hedge_us()).filter(|&hedge_us| hedge_us > min_us);
-        self.failover_budget.enter_view(now_us, late_hedge_us.unwrap_or(0));
-        self.set_time(now_us);
+        let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.view_entered_at_us, now_us));
+        let sample_us = elapsed_us.min(MAX_VIEW_INTERVAL_COUNT * self.block_interval_us);
+        self.mean_view_us = ((MEAN_VIEW_COUNT - 1) * self.mean_view_us + sample_us) / MEAN_VIEW_COUNT;
     }
 
-    /// The monotonic time from which the current view counts as stalled.
+    /// The monotonic time from which the current view counts as stalled: a round trip beyond the usual duration.
     pub fn get_stall_time_us(&self) -> u64 {
-        self.failover_budget.get_stall_time_us()
-    }
-
-    /// Whether the timeouts shrink at that time.
-    pub fn are_shortened_by_stall(&self) -> bool {
-        self.failover_budget.predict_omitted_hedge_us() > self.get_failover_hedge_us()
-    }
-
-    /// To this a stall shortens `hedge_us`: 450 ms, as far as slow certificates may raise it on any host.
-    fn get_failover_hedge_us(&self) -> u64 {
-        get_base_hedge_us(self.delay_us) * 3 / 2
-    }
-
-    /// Divides `timeout_us` by the stretch that timely views did not need, down to `min_us`. A sync and a certificate wait
-    /// for a core too, so that applies to their parts as well.
-    fn shorten_for_failover(&self, timeout_us: u64, min_us: u64) -> u64 {
-        let failover_us = self.get_failover_hedge_us();
-        (timeout_us * failover_us / self.omitted_hedge_us.max(failover_us)).max(min_us.min(timeout_us))
+        self.view_entered_at_us + self.mean_view_us.max(self.block_interval_us) + 2 * self.delay_us
     }
 
     /// Until a transaction is repeated. With long block intervals, that is after the first block that could hold it,
@@ -300,9 +275,6 @@ impl Timeouts {
             self.lateness_samples.0 = self.lateness_samples.0.map(|sample_us| sample_us.min(max_us));
         }
         self.lateness_samples.insert(lateness_us);
-        if lateness_us > self.view_us {
-            self.failover_budget.clear_lateness();
-        }
         self.apply_samples();
     }
 
@@ -383,19 +355,17 @@ impl Timeouts {
         let lateness_us = self.lateness_samples.get_high_us();
         let own_us = self.get_late_hedge_us().max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
         let certificate_us = self.certificate_samples.get_high_us();
-        let hedge_us = (certificate_us * 3 / 2)
+        self.hedge_us = (certificate_us * 3 / 2)
             .clamp(base_us + 2 * sync_us, max_us)
             .max(own_us)
             .min(MAX_OWN_SLOWDOWN * base_us);
-        self.hedge_us = self.shorten_for_failover(hedge_us, self.get_failover_hedge_us());
         self.pull_us = self.delay_us * self.hedge_us / base_us;
-        let local_us = self
+        self.local_us = self
             .get_min_local_us()
             .max(2 * sync_us)
             .max(LOCAL_WAIT_COUNT * lateness_us)
             .max(certificate_us.saturating_sub(base_us))
             .min(MAX_LOCAL_SLOWDOWN * base_us);
-        self.local_us = self.shorten_for_failover(local_us, base_us / 4);
         self.batch_us = self.local_us * 3 / 7;
     }
 }
@@ -403,40 +373,6 @@ impl Timeouts {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Returns the timeouts after 40 views of `view_ms` with timers that are 300 ms late, and the time.
-    fn run_starved_views(view_ms: u64) -> (Timeouts, u64) {
-        let mut timeouts = Timeouts::new(&Config::for_test(5));
-        for view in 1..=40 {
-            timeouts.observe_lateness(300_000);
-            timeouts.enter_view(view * view_ms * 1000);
-        }
-        (timeouts, 40 * view_ms * 1000)
-    }
-
-    fn get_hedge_ms(timeouts: &mut Timeouts, now_us: u64) -> u64 {
-        timeouts.set_time(now_us);
-        timeouts.hedge_us / 1000
-    }
-
-    #[test]
-    fn stall_after_timely_views_shortens_hedges_until_the_budget_is_spent() {
-        let (mut timeouts, start_us) = run_starved_views(500);
-        let hedges_ms =
-            [700, 900, 15_000, 17_000].map(|ms| get_hedge_ms(&mut timeouts, start_us + ms * 1000));
-        assert_eq!(hedges_ms, [5100, 450, 450, 5100]);
-        timeouts.enter_view(start_us + 17_000_000);
-        assert_eq!(get_hedge_ms(&mut timeouts, start_us + 19_000_000), 5100);
-    }
-
-    #[test]
-    fn stall_shortens_no_hedge_in_a_slow_cluster_and_allows_for_added_lateness() {
-        let (mut timeouts, start_us) = run_starved_views(900);
-        assert_eq!(get_hedge_ms(&mut timeouts, start_us + 2_000_000), 5100);
-        let (mut timeouts, start_us) = run_starved_views(500);
-        (0..3).for_each(|_| timeouts.observe_lateness(555_000));
-        assert_eq!(get_hedge_ms(&mut timeouts, start_us + 2_000_000), 810);
-    }
 
     /// The third highest sample is below `view_us`, so the samples are not reset.
     #[test]

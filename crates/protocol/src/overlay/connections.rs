@@ -89,8 +89,8 @@ impl Connections {
         // On a slow host, a first timeout in a running chain shows a busy holder. Probes would add to its work.
         let has_timeout = outbox.take_overdue() || self.has_deferred_timeout;
         let is_repeated = std::mem::take(&mut outbox.has_repeated_timeout);
-        let is_stalled = (timeouts.is_host_slow() && has_timeout || timeouts.are_shortened_by_stall())
-            && outbox.timers.poll(timeouts.get_stall_time_us());
+        let is_stalled =
+            timeouts.is_host_slow() && has_timeout && outbox.timers.poll(timeouts.get_stall_time_us());
         let is_overdue = has_timeout && (is_repeated || is_stalled || !timeouts.is_host_slow());
         self.has_deferred_timeout = has_timeout && !is_overdue;
         let is_open = now_us < round.end_us;

@@ -69,7 +69,6 @@ impl Context {
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
         self.failures.set_time(now.monotonic_us);
-        self.timeouts.set_time(now.monotonic_us);
     }
 
     /// The time with a corrected wall clock. Peers can influence it, so no vote may depend on it.
