@@ -34,6 +34,7 @@ Bugs:
 - [partial-proposals-renew-slack](bug-partial-proposals-renew-slack.md): colluding proposers extended every view
 - [pings-without-budget](bug-pings-without-budget.md)
 - [repeated-offer-waits-for-batch](bug-repeated-offer-waits-for-batch.md)
+- [starvation-raises-work-per-block](bug-starvation-raises-work-per-block.md)
 - [survey-path-blames-correct-validators](bug-survey-path-blames-correct-validators.md)
 
 ## Overlay and routing
@@ -66,6 +67,12 @@ Bugs:
 - [critical-path-cpu](critical-path-cpu.md)
 - [ordinary-load](ordinary-load.md): early sums, and what remains above the network floor
 - [one-machine-timing](one-machine-timing.md): the gain of each optimization
+- [cpu-at-the-peak-on-shared-hosts](cpu-at-the-peak-on-shared-hosts.md): CPU time at the peak, on hosts that 41 validators share
+- [merge-stragglers](merge-stragglers.md): the merge waits for its slowest merger
+
+Bugs:
+
+- [combining-multiplies](bug-combining-multiplies.md)
 
 ## Epochs and key ceremonies
 
@@ -86,12 +93,15 @@ Bugs:
 
 Bugs:
 
+- [change-hands-over-to-hung-applications](bug-change-hands-over-to-hung-applications.md)
 - [damaged-block-at-handover-loses-share](bug-damaged-block-at-handover-loses-share.md)
 - [damaged-share-lost-at-forced-handover](bug-damaged-share-lost-at-forced-handover.md)
 - [dkg-roster-order-depends-on-locale](bug-dkg-roster-order-depends-on-locale.md)
+- [empty-disks-stay-in-first-epoch](bug-empty-disks-stay-in-first-epoch.md)
 - [erased-vote-key-stays-in-memory](bug-erased-vote-key-stays-in-memory.md)
 - [interrupted-dkg-cannot-resume](bug-interrupted-dkg-cannot-resume.md)
 - [killed-dkg-leaves-share-copy](bug-killed-dkg-leaves-share-copy.md)
+- [leaver-cannot-restart-after-manual-erasure](bug-leaver-cannot-restart-after-manual-erasure.md)
 - [leaver-erases-replacement-keys](bug-leaver-erases-replacement-keys.md)
 - [leaver-forgotten-after-16-epochs](bug-leaver-forgotten-after-16-epochs.md)
 - [leaver-keeps-old-staleness-bound](bug-leaver-keeps-old-staleness-bound.md)
@@ -99,6 +109,7 @@ Bugs:
 - [proxy-variable-blocks-dkg](bug-proxy-variable-blocks-dkg.md)
 - [replaced-approval-starts-change](bug-replaced-approval-starts-change.md)
 - [transport-key-change-never-ends](bug-transport-key-change-never-ends.md)
+- [unwritable-ceremony-slows-finality](bug-unwritable-ceremony-slows-finality.md)
 
 ## Applications and followers
 
@@ -114,15 +125,18 @@ Bugs:
 Bugs:
 
 - [application-at-initial-height-minus-one](bug-application-at-initial-height-minus-one.md)
+- [confinement-denies-parent-of-keys](bug-confinement-denies-parent-of-keys.md)
 - [deleted-results-directory-stops-application](bug-deleted-results-directory-stops-application.md)
 - [disconnect-keeps-refused-nonces](bug-disconnect-keeps-refused-nonces.md)
 - [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
 - [follower-reorders-client](bug-follower-reorders-client.md)
+- [follower-skips-rejected-resend](bug-follower-skips-rejected-resend.md)
 - [followers-forward-in-a-loop](bug-followers-forward-in-a-loop.md)
 - [forwards-exhaust-follower-descriptors](bug-forwards-exhaust-follower-descriptors.md)
 - [hung-applications-count-as-ready](bug-hung-applications-count-as-ready.md)
 - [large-check-batch-blocks-light-client](bug-large-check-batch-blocks-light-client.md)
 - [large-response-halts-execution](bug-large-response-halts-execution.md)
+- [leaver-reorders-shared-transactions](bug-leaver-reorders-shared-transactions.md)
 - [leaver-reorders-transactions](bug-leaver-reorders-transactions.md)
 - [next-nonce-rejected-after-failover](bug-next-nonce-rejected-after-failover.md)
 - [next-nonce-rejected-after-final](bug-next-nonce-rejected-after-final.md)
@@ -131,10 +145,12 @@ Bugs:
 - [refused-resend-evicts-accepted](bug-refused-resend-evicts-accepted.md)
 - [refused-transfer-keeps-nonce](bug-refused-transfer-keeps-nonce.md)
 - [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
+- [results-fill-key-directory](bug-results-fill-key-directory.md)
 - [slow-clock-rejects-next-nonce](bug-slow-clock-rejects-next-nonce.md)
 - [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
 - [snapshot-request-stops-application](bug-snapshot-request-stops-application.md)
 - [state-dir-equal-to-data-dir-hangs](bug-state-dir-equal-to-data-dir-hangs.md)
+- [too-much-gas-keeps-nonce](bug-too-much-gas-keeps-nonce.md)
 
 ## Block dissemination and network
 
@@ -187,6 +203,7 @@ Bugs:
 - [duplicates-were-free](bug-duplicates-were-free.md)
 - [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
 - [full-backlog-503](bug-full-backlog-503.md)
+- [gas-backlog-refuses-light-client](bug-gas-backlog-refuses-light-client.md)
 - [k5-faulty-region-limits-blocks](bug-k5-faulty-region-limits-blocks.md)
 - [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
 - [large-transaction-starved](bug-large-transaction-starved.md)
@@ -207,6 +224,8 @@ Bugs:
 - [catch-up](catch-up.md)
 - [catch-up-under-lanes](catch-up-under-lanes.md): a validator that lags pauses its stripes
 - [catch-up-hedging](catch-up-hedging.md): a slow answer against a lost request
+- [default-slack](default-slack.md): slack for a slow region, by default
+- [starved-catch-up](starved-catch-up.md): the catch-up of a host that pauses
 
 Bugs:
 
@@ -262,7 +281,9 @@ Bugs:
 Bugs:
 
 - [drain-counts-attester-without-application](bug-drain-counts-attester-without-application.md)
+- [drain-counts-healthy-attesters-as-absent](bug-drain-counts-healthy-attesters-as-absent.md)
 - [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
+- [drain-misses-results-at-long-interval](bug-drain-misses-results-at-long-interval.md)
 - [drain-repeats-old-result](bug-drain-repeats-old-result.md)
 - [drain-timeout-uses-genesis-delay](bug-drain-timeout-uses-genesis-delay.md)
 - [drained-leaver-loses-transactions](bug-drained-leaver-loses-transactions.md)
@@ -296,6 +317,7 @@ Bugs:
 
 Bugs:
 
+- [backup-omits-application-genesis](bug-backup-omits-application-genesis.md)
 - [btrfs-power-cut-makes-copies](bug-btrfs-power-cut-makes-copies.md)
 - [catch-up-hides-first-log](bug-catch-up-hides-first-log.md)
 - [copy-undetected-without-birth-time](bug-copy-undetected-without-birth-time.md)
@@ -304,12 +326,14 @@ Bugs:
 - [floor-file-segment-number](bug-floor-file-segment-number.md)
 - [floor-file-written-before-segment](bug-floor-file-written-before-segment.md)
 - [init-backup-restarts-chain](bug-init-backup-restarts-chain.md)
+- [init-refuses-replaced-keys](bug-init-refuses-replaced-keys.md)
 - [k2-lost-log-completes-fork](bug-k2-lost-log-completes-fork.md)
 - [k2-withheld-vote-is-sent](bug-k2-withheld-vote-is-sent.md)
 - [k3-double-vote-after-restore](bug-k3-double-vote-after-restore.md)
 - [key-backup-has-outdated-genesis](bug-key-backup-has-outdated-genesis.md)
 - [last-directory-inherits-restore-mark](bug-last-directory-inherits-restore-mark.md)
 - [lost-active-logs-halt-chain](bug-lost-active-logs-halt-chain.md)
+- [lost-disk-needs-obsolete-share](bug-lost-disk-needs-obsolete-share.md)
 - [mark-restored-accepts-lost-log](bug-mark-restored-accepts-lost-log.md)
 - [move-erases-restore-mark](bug-move-erases-restore-mark.md)
 - [old-first-log-forgets-copy](bug-old-first-log-forgets-copy.md)
@@ -329,6 +353,7 @@ Bugs:
 - [pruning-storage](pruning-storage.md): where the earliest height and the epoch are stored
 - [paced-periodic-work](paced-periodic-work.md): periodic reads of the active segment
 - [one-retention-rule](one-retention-rule.md): one rule for pruning and skipping
+- [batches-written-ahead](batches-written-ahead.md): batches are written to the log ahead of their block
 
 Bugs:
 
@@ -352,6 +377,7 @@ Bugs:
 - [pruning-trusts-damaged-archive](bug-pruning-trusts-damaged-archive.md)
 - [rate-limit-defeats-sync-state](bug-rate-limit-defeats-sync-state.md)
 - [read-error-erases-log](bug-read-error-erases-log.md)
+- [repair-stops-at-lost-block](bug-repair-stops-at-lost-block.md)
 - [replaced-segment-hides-pending-body](bug-replaced-segment-hides-pending-body.md)
 - [saved-proof-pending-after-restart](bug-saved-proof-pending-after-restart.md)
 - [scrub-reads-page-cache](bug-scrub-reads-page-cache.md)
@@ -368,6 +394,7 @@ Bugs:
 - [truncated-tail-is-missed](bug-truncated-tail-is-missed.md)
 - [unnoticed-damage-to-active-log](bug-unnoticed-damage-to-active-log.md)
 - [unreadable-segment-stops-scrub](bug-unreadable-segment-stops-scrub.md)
+- [write-ahead-defeats-disk-pace](bug-write-ahead-defeats-disk-pace.md)
 
 ## Operations and monitoring
 
@@ -381,6 +408,7 @@ Bugs:
 - [descriptor-sizing](bug-descriptor-sizing.md): too few file descriptors for the documented clients
 - [devnet-leaves-stale-manifest](bug-devnet-leaves-stale-manifest.md)
 - [ended-address-correction-returns](bug-ended-address-correction-returns.md)
+- [grown-set-exhausts-descriptors](bug-grown-set-exhausts-descriptors.md)
 - [handover-undoes-set-address](bug-handover-undoes-set-address.md)
 - [hung-disk-defeats-sigterm](bug-hung-disk-defeats-sigterm.md)
 - [invalid-transport-key-accepted](bug-invalid-transport-key-accepted.md)
@@ -389,6 +417,7 @@ Bugs:
 - [moved-devnet-hangs](bug-moved-devnet-hangs.md)
 - [no-alert-without-application](bug-no-alert-without-application.md)
 - [past-epoch-reports-false-halt](bug-past-epoch-reports-false-halt.md)
+- [peer-port-exhausts-validator-descriptors](bug-peer-port-exhausts-validator-descriptors.md)
 - [resend-from-second-address-reorders](bug-resend-from-second-address-reorders.md)
 - [restart-loop-fires-no-alert](bug-restart-loop-fires-no-alert.md)
 - [root-writes-through-symlink](bug-root-writes-through-symlink.md)
@@ -437,6 +466,7 @@ Bugs:
 - [one-batch-blocks-submissions](bug-one-batch-blocks-submissions.md)
 - [refused-batch-becomes-final](bug-refused-batch-becomes-final.md)
 - [resend-search-collapse](bug-resend-search-collapse.md): resent old transactions only timed out
+- [result-reader-denies-results](bug-result-reader-denies-results.md)
 - [small-batches-exceed-memory-bounds](bug-small-batches-exceed-memory-bounds.md)
 - [wait-ignores-timeout-on-disk-stall](bug-wait-ignores-timeout-on-disk-stall.md)
 
@@ -446,10 +476,13 @@ Bugs:
 - [client-trust](client-trust.md): the genesis and later epochs
 - [client-answers](client-answers.md): chain identity, resends and extreme parameters
 - [genesis-trust](genesis-trust.md): what a client trusts in its genesis
+- [client-retry-budget](client-retry-budget.md): the clients' retries in a slow chain
 
 Bugs:
 
 - [block-ranges-stay-on-slow-endpoint](bug-block-ranges-stay-on-slow-endpoint.md)
+- [browser-resend-hides-accepted-batch](bug-browser-resend-hides-accepted-batch.md)
+- [client-failover-reorders-batches](bug-client-failover-reorders-batches.md)
 - [compact-genesis-endpoint-sets-timeouts](bug-compact-genesis-endpoint-sets-timeouts.md)
 - [compact-genesis-forged-group-key](bug-compact-genesis-forged-group-key.md)
 - [downloads-stay-in-slow-start](bug-downloads-stay-in-slow-start.md)
@@ -518,6 +551,7 @@ Bugs:
 - [slow-paths](slow-paths.md): the time of preparation, `genesis`, reports and the TypeScript replay
 - [publication](publication.md): the runs behind the published report, its marks, and the manual
 - [figures-of-0.3.0](figures-of-0.3.0.md): faults, 4,000 validators and one machine, which 0.5.0 has not run at full size
+- [speed-on-machines](speed-on-machines.md): a wallet's wait on real machines
 
 Bugs:
 
@@ -540,6 +574,7 @@ Bugs:
 - [failed-runs-count-once](bug-failed-runs-count-once.md)
 - [fault-on-halted-target-dropped](bug-fault-on-halted-target-dropped.md)
 - [fault-without-target-meets-limits](bug-fault-without-target-meets-limits.md)
+- [harness-blames-correct-cluster](bug-harness-blames-correct-cluster.md)
 - [history-max-delay-is-unchecked](bug-history-max-delay-is-unchecked.md)
 - [later-pause-hides-halt](bug-later-pause-hides-halt.md)
 - [limits-pass-on-absent-events](bug-limits-pass-on-absent-events.md)
@@ -550,6 +585,7 @@ Bugs:
 - [own-sigterm-is-unexpected-exit](bug-own-sigterm-is-unexpected-exit.md)
 - [paused-emulator-false-halt](bug-paused-emulator-false-halt.md)
 - [paused-host-false-halt](bug-paused-host-false-halt.md)
+- [probes-add-unreported-load](bug-probes-add-unreported-load.md)
 - [refusal-limit-ignores-genesis](bug-refusal-limit-ignores-genesis.md)
 - [region-loss-ignores-fault-at-zero](bug-region-loss-ignores-fault-at-zero.md)
 - [region-loss-ignores-stop](bug-region-loss-ignores-stop.md)
@@ -558,12 +594,14 @@ Bugs:
 - [report-counts-one-run-twice](bug-report-counts-one-run-twice.md)
 - [report-ignores-audit-of-old-release](bug-report-ignores-audit-of-old-release.md)
 - [report-ignores-crash-before-interruption](bug-report-ignores-crash-before-interruption.md)
+- [report-mislabels-changes](bug-report-mislabels-changes.md)
 - [report-omits-failed-run](bug-report-omits-failed-run.md)
 - [report-overwrites-run-page](bug-report-overwrites-run-page.md)
 - [report-skips-symlinked-run](bug-report-skips-symlinked-run.md)
 - [resumed-sweep-keeps-share-cost](bug-resumed-sweep-keeps-share-cost.md)
 - [role-partition-false-p5](bug-role-partition-false-p5.md)
 - [run-ignores-own-scrub](bug-run-ignores-own-scrub.md)
+- [run-passes-with-diverged-applications](bug-run-passes-with-diverged-applications.md)
 - [saturation-ignores-affinity](bug-saturation-ignores-affinity.md)
 - [serial-judged-at-level-full](bug-serial-judged-at-level-full.md)
 - [shared-output-directory](bug-shared-output-directory.md): a run reported another run's results
@@ -576,6 +614,7 @@ Bugs:
 - [sweep-retry-hides-startup-crash](bug-sweep-retry-hides-startup-crash.md)
 - [unapplied-delays-give-yes](bug-unapplied-delays-give-yes.md): a verdict named delays that were never applied
 - [unsynchronized-host-counts-for-verdict](bug-unsynchronized-host-counts-for-verdict.md)
+- [verdict-ignores-load-and-size](bug-verdict-ignores-load-and-size.md)
 
 ## Tests and independent checks
 
