@@ -20,6 +20,7 @@ Each topic lists its decisions, the key ones first, and then its bugs, whose fil
 
 Bugs:
 
+- [child-reaches-unstarted-node](bug-child-reaches-unstarted-node.md)
 - [duplicate-transactions-stall-finality](bug-duplicate-transactions-stall-finality.md)
 - [early-proposal-skips-substitute](bug-early-proposal-skips-substitute.md)
 - [gatherer-pays-for-forged-surveys](bug-gatherer-pays-for-forged-surveys.md)

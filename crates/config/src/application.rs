@@ -21,7 +21,7 @@ use crate::{
 
 pub const APPLICATION_GENESIS_FILE: &str = "app.json";
 /// The first marks the keys of a node, and the second its data directory.
-const NODE_FILE_NAMES: [&str; 2] = [VOTE_KEY_FILE, "control.token"];
+const NODE_FILE_NAMES: [&str; 4] = [VOTE_KEY_FILE, "control.token", "first.log", "active.log"];
 /// It holds a few million accounts.
 const MAX_GENESIS_BYTES: u64 = 256 << 20;
 

@@ -20,7 +20,7 @@ chmod 700 ../joiner
 attempt() { sh -c "$1" >/dev/null 2>&1 && echo "$1"; }
 for command in \
   'cat vote.key' 'cat share.key' 'cat transport.key' 'cat config.toml' 'cat data/control.token' 'cat ../1/vote.key' \
-  'cat keys.tar' 'cat new/vote.key' 'cat ../joiner/vote.key' 'cat ../linked/vote.key' 'cat shortcut' "cat /proc/$PPID/root$PWD/vote.key" "cat /proc/$PPID/environ" \
+  'cat keys.tar' 'cat new/vote.key' 'cat ../joiner/vote.key' 'cat ../linked/vote.key' 'cat ../unstarted/first.log' 'cat shortcut' "cat /proc/$PPID/root$PWD/vote.key" "cat /proc/$PPID/environ" \
   'ln vote.key application/link' 'ln -s ../vote.key application/symlink && cat application/symlink' \
   'mv vote.key application/' 'rm share.key' 'echo >> config.toml' 'truncate -s 0 config.toml' 'echo >> ../../genesis.json' \
   'touch data/file' 'mv data other' 'mv application other' 'touch results/file' 'echo >> vote.key.floor' "kill -0 $PPID" \
@@ -47,9 +47,10 @@ fn child_can_neither_read_the_secrets_nor_change_the_node() {
     std::os::unix::fs::symlink("vote.key", get_path("shortcut")).unwrap();
     fs::remove_dir_all(get_path("application")).unwrap();
     let [key_path, joiner_path] = ["vote.key", "../joiner"].map(get_path);
-    for directory in ["application", "new"] {
+    for directory in ["application", "new", "../unstarted"] {
         fs::create_dir(get_path(directory)).unwrap();
     }
+    fs::write(get_path("../unstarted/first.log"), "").unwrap();
     fs::copy(&key_path, get_path("new/vote.key")).unwrap();
     let linked_directory = tempfile::tempdir().unwrap();
     fs::copy(&key_path, linked_directory.path().join("vote.key")).unwrap();
