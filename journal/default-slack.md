@@ -48,3 +48,13 @@ Votes for empty blocks alone would need less, but transactions would wait just a
 - A region of one validator, a region below f/2, and one that receives less than the lowest limit still fall behind without bound.
 - A report is an acknowledgement with sequence 0, which 0.5.0 ignores. Its sources keep their rate.
 - None of this has run on real processes with limited links.
+
+## Undone
+
+The design above is commit 64d6b23f, and **is reverted,** with its tests. An independent test, by a model, paused two of seven validators for 1.5 s at a time, on unlimited links. The rate fell from 6,000 transactions
+a second to 400, and was under 1,500 still 18 s after the last pause, in 3 of 3 runs. 0.5.0 carried the whole load. One of six single pauses of 1.6 s did the same for 14 s.
+
+A lag of two heights for half a slot counted as a slow link, an absence did not end that state, and the reported rate included the paused time. Pauses are an ordinary fault, and the pause of 55 s needs a load above
+a region's links and a second failure, so the old bug is the lesser one.
+
+**Next:** count a gap between two passes as an absence, let an absence end the state `TooSlow`, and test with pausing hosts. The faulty region that takes more than half of the rate would remain.
