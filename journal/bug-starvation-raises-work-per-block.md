@@ -36,6 +36,7 @@ Each is part of the wire protocol of 0.5.0.
 | The same | 10, on tmpfs | 2,075 and 1,936 | 20.5 and 20.6 | 0.33 and 0.35 |
 | All of the table above | 18, beside a load average of 170 | 1,936 | 20.5 | 0.31 |
 | Also no probes after a first timeout unless the view stalls, with a draft of the [failover budget](repetition-budget.md#a-second-attempt) | 18, with 12% steal time | 2,001 | 19.8 | 0.32 |
+| That without the draft, and with 8 mergers in a region | 16; 12 on tmpfs | 1,679; 1,916 | 19.1; 18.5 | 0.30; 0.26 |
 
 **What failed.** The first version applied the changes whenever views were late or `hedge_us` had doubled, which slow links also cause. Four simulator tests with slow or cut links then failed,
 and were not traced. The changes now follow only the lateness of timers, which is their reason.
