@@ -191,6 +191,15 @@ impl StripeLayout {
         (Self::new(body, data_count, &stripes), stripes)
     }
 
+    /// Returns the data stripes of `body`, if they are those of this layout.
+    pub fn cut_data_stripes(&self, body: &Bytes) -> Option<Vec<(u8, Bytes)>> {
+        let stripes = (0..self.data_count).map(|index| {
+            let stripe = cut_stripe(body, index.into(), self.get_stripe_bytes());
+            self.matches_stripe(index.into(), &stripe).then_some((index, stripe))
+        });
+        stripes.collect()
+    }
+
     pub fn is_well_formed(&self) -> bool {
         let segment_count = self.count_segments();
         (1..=self.hashes.len()).contains(&self.get_data_count())

@@ -19,12 +19,14 @@ use crate::{
 /// is usually settled.
 const LAST_HOST_RANK: u64 = 8;
 
-/// The sizes of the latest bodies, and the times over which their stripes arrived.
+/// The sizes of the latest bodies, and the times over which their stripes arrived. The latest is first.
 #[derive(Default)]
 pub struct SpreadHistory(VecDeque<(u64, u64)>);
 
 impl SpreadHistory {
+    /// The medians are those of this many bodies, and the rate of the link is taken from the next number.
     const LENGTH: usize = 5;
+    const RATE_LENGTH: usize = 16;
     /// The spread of a small body is mostly jitter, so it is scaled by at most this factor.
     const MAX_GROWTH: u64 = 4;
     /// 100 kB/s. A longer spread is due to the routes or the proposer, and not to the link.
@@ -32,11 +34,19 @@ impl SpreadHistory {
 
     pub fn record_spread(&mut self, body_bytes: u32, pulls: &Pulls) {
         if pulls.arrivals_us.len() > 1 {
-            self.0.truncate(Self::LENGTH - 1);
+            self.0.truncate(Self::RATE_LENGTH - 1);
             let body_bytes = u64::from(body_bytes.max(1));
             self.0
                 .push_front((body_bytes, pulls.measure_spread_us().min(Self::MAX_US_PER_BYTE * body_bytes)));
         }
+    }
+
+    /// The upper quartile of the rates, or 0. A slow link spreads every body, and a busy host only some.
+    pub fn estimate_link_bytes_per_second(&self) -> u64 {
+        let mut rates =
+            Vec::from_iter(self.0.iter().map(|&(bytes, spread_us)| bytes * 1_000_000 / spread_us.max(1000)));
+        rates.sort_unstable();
+        rates.get(rates.len() * 3 / 4).copied().unwrap_or(0)
     }
 
     pub fn get_usual_spread_us(&self) -> u64 {
@@ -53,7 +63,7 @@ impl SpreadHistory {
                 false => (bytes * max_spread_us / spread_us) as usize,
             };
         }
-        let count = self.0.len().max(1);
+        let count = self.0.len().clamp(1, Self::LENGTH);
         *sizes[..count].select_nth_unstable(count / 2).1
     }
 
@@ -62,7 +72,7 @@ impl SpreadHistory {
         let scale_spread = |&(bytes, spread_us): &(u64, u64)| {
             spread_us * u64::from(body_bytes).min(Self::MAX_GROWTH * bytes) / bytes
         };
-        let mut spreads_us: Vec<u64> = self.0.iter().map(scale_spread).collect();
+        let mut spreads_us: Vec<u64> = self.0.iter().take(Self::LENGTH).map(scale_spread).collect();
         spreads_us.sort_unstable();
         spreads_us.get(spreads_us.len().saturating_sub(1) / 2).copied().unwrap_or(0)
     }

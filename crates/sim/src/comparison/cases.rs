@@ -77,11 +77,11 @@ impl Case {
         Self { mbit_s, packet_links: Some(links), ..case.with_large_payloads() }
     }
 
-    /// 180 validators on 9 hosts of 4 cores, which lose 10 to 50% of their time in pauses.
+    /// 108 validators on 9 hosts of 2 cores, which lose 10 to 50% of their time in pauses.
     fn on_shared_hosts(name: &'static str, transactions_per_second: u64) -> Self {
         const HOST_COUNT: usize = 9;
-        let regions = (0..180).map(|process| process % HOST_COUNT % 3).collect();
-        let config = Config { regions, ..Config::new(0) }.with_hosts(HOST_COUNT, 4);
+        let regions = (0..108).map(|process| process % HOST_COUNT % 3).collect();
+        let config = Config { regions, ..Config::new(0) }.with_hosts(HOST_COUNT, 2);
         let prepare = |simulation: &mut Simulation, _: &[ProcessId]| {
             let pauses_ms: [_; HOST_COUNT] = [10, 10, 10, 15, 20, 15, 25, 50, 20];
             for (host, pause_ms) in simulation.hosts.iter_mut().zip(pauses_ms) {
@@ -165,7 +165,7 @@ pub fn list_cases() -> Vec<Case> {
         Case::on_fast_links("rate-25000", Config::new(24), 25_000),
         Case::on_fast_links("rate-25000-120", Config::new(120), 25_000).with_large_payloads(),
         Case::on_shared_hosts("shared-hosts-1000", 1000),
-        Case::on_shared_hosts("shared-hosts-3000", 3000),
+        Case::on_shared_hosts("shared-hosts-3000", 3000).with_large_payloads(),
         Case::on_shared_hosts("shared-hosts-10000", 10_000).with_large_payloads(),
         Case::on_shared_hosts("shared-hosts-25000", 25_000).with_large_payloads(),
         Case { burst_interval_us: 2 * SECOND, ..Case::on_shared_hosts("shared-hosts-bursts", 1000) },

@@ -515,3 +515,61 @@ fn only_combiners_acknowledge_for_their_shard_and_only_batches_that_were_sent() 
     );
     Ok(())
 }
+
+/// Its header and all its stripes are lost, while the tails that follow it arrive.
+#[test]
+fn transactions_of_a_client_keep_their_order_when_the_batch_before_a_tail_is_lost() -> TestResult {
+    check_order(&[5000], |simulation, _| {
+        let lost_id = std::cell::OnceCell::new();
+        simulation.network.filter = Some(Box::new(move |message| match message {
+            Message::Lane(LaneMessage::Stripes(stripes)) => {
+                let id = stripes.batch.header.id;
+                *lost_id.get_or_init(|| BatchId { sequence: id.sequence + 1, ..id }) != id
+            }
+            _ => true,
+        }));
+    })
+}
+
+#[test]
+fn late_batches_on_pausing_hosts_cost_few_transactions_a_slot() {
+    run_trials(2, |trial| {
+        let mut run = Run::start(trial, Config::new(24).with_hosts(24, 4), Some(1000))?;
+        for host in &mut run.simulation.hosts {
+            host.pause_and_run_us = Some((25 * MILLISECOND, 75 * MILLISECOND));
+        }
+        let count_missed_and_received = |simulation: &Simulation| {
+            let lanes = (0..24).map(|process| get_diagnostics(simulation, process).statistics.lane);
+            lanes.fold([0; 2], |sums, lane| {
+                [sums[0] + lane.missed_transactions, sums[1] + lane.received_transactions]
+            })
+        };
+        let senders = [Sender::new(0..24, 1_000_000, 2000..=3000)];
+        run.apply_load(&senders, 4)?;
+        let earlier = count_missed_and_received(&run.simulation);
+        run.apply_load(&senders, 8)?;
+        let later = count_missed_and_received(&run.simulation);
+        let percent = 100 * (later[0] - earlier[0]) / (later[1] - earlier[1]);
+        run.trial.record_figure("missed slots per 100 transactions", percent, 8);
+        run.finish_without_refusal(1500)
+    });
+}
+
+#[test]
+fn burst_starts_with_the_window_that_the_previous_one_has_proved() {
+    run_trials(2, |trial| {
+        let mut run = Run::start(trial, Config::new(12), Some(1000))?;
+        let sender = Sender::new(0..12, 0, MEDIUM_BYTES);
+        for client in 0..3 {
+            (0..600).for_each(|_| run.submit(client, &sender, 10_000));
+            run.simulation.run_for(5 * SECOND)?;
+        }
+        let p99s_ms = Vec::from_iter(run.finish()?.iter().map(Outcome::get_p99_ms));
+        run.trial.record_figure(
+            "p99 of the third burst in % of the first",
+            100 * p99s_ms[2] / p99s_ms[0],
+            80,
+        );
+        Ok(())
+    });
+}

@@ -8,13 +8,15 @@ use tiercert_types::{Block, ValidatorIndex, View};
 use super::{
     bases::extends_base,
     closing::MAX_LOOKAHEAD_VIEWS,
+    store::{Lane, Store},
     stream::{StreamReceiver, get_memory_bytes, sum_cost_us},
+    tails::Tail,
 };
 use crate::{
     chain::Chain,
     data::sources::is_source,
     message::{LaneEntry, Segment},
-    overlay::context::Context,
+    overlay::{context::Context, outbox::Outbox},
 };
 
 /// For its own streams, and again for those that it passes on. Any other validator has one.
@@ -36,6 +38,8 @@ pub struct Stream {
     owner: Owner,
     view: View,
     base: Option<BlockId>,
+    /// Set if `base` names a batch.
+    tail: Option<Tail>,
     /// A source has that of a region.
     weight: usize,
     receiver: StreamReceiver,
@@ -107,6 +111,7 @@ impl Inbox {
             owner,
             view,
             base,
+            tail: base.and_then(Tail::from_base),
             weight,
             receiver,
             room_bytes,
@@ -118,6 +123,26 @@ impl Inbox {
 
     pub fn remove_old_streams(&mut self, chain: &Chain) {
         self.streams.retain(|_, stream| stream.view + 1 >= chain.get_view());
+    }
+
+    /// Completes the batches that the tails contain.
+    pub fn match_tails(&mut self, store: &mut Store, context: &Context, outbox: &mut Outbox) {
+        for Stream { owner, tail, entries, .. } in self.streams.values_mut() {
+            if let Some(tail) = tail.as_mut().filter(|_| !owner.is_relay) {
+                tail.match_batches(owner.validator, entries, store, context, outbox);
+            }
+        }
+    }
+
+    /// Returns what may follow the first `batch_count` open batches of the `lane` of `source`, from the longest of its own tails.
+    pub fn find_tail(&self, source: ValidatorIndex, lane: &Lane, batch_count: usize) -> &[LaneEntry] {
+        let streams = self
+            .streams
+            .values()
+            .filter(|stream| stream.owner == Owner { validator: source, is_relay: false });
+        let tails = streams
+            .filter_map(|stream| stream.tail.as_ref()?.get_continuation(&stream.entries, lane, batch_count));
+        tails.max_by_key(|entries| entries.len()).unwrap_or_default()
     }
 
     /// Iterates over the weight and the entries of each stream that a child of `parent` may take. The streams of one owner

@@ -3,6 +3,7 @@
 //! ```text
 //! entry validator -> source -> offer -> the next proposer, whose block carries it inline        (a small load)
 //! entry validator -> source -> batch, as stripes -> every validator -> acknowledgement -> source (a larger one)
+//!                    source -> the tail of its batches, as an offer -> the next proposer
 //! proposer -> a cut, which names parts of batches -> every validator builds the block
 //! ```
 //!
@@ -36,6 +37,7 @@ mod source;
 mod store;
 mod stream;
 mod sync_rate;
+mod tails;
 mod window;
 
 use std::collections::BTreeSet;
@@ -57,6 +59,7 @@ use self::{
     source::{InlineLimits, MAX_INLINE_LOAD_BYTES, Source},
     store::{Lane, Store},
     sync_rate::SyncRate,
+    tails::TailSender,
 };
 use super::{
     pool::Pool,
@@ -96,6 +99,8 @@ pub struct Lanes {
     completed: CompletedBatches,
     /// The size of a body whose stripes reach this validator nearly at once.
     prompt_body_bytes: usize,
+    /// As estimated at the start of the view.
+    link_bytes_per_second: u64,
     polled_view: View,
     verifier: Verifier,
 }
@@ -109,10 +114,14 @@ fn limit_work(max_work: Work, context: &Context) -> Work {
 impl Lanes {
     pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
         Self {
-            intake: Intake::new(Offers::for_entry_validator(context.create_rng(1))),
+            intake: Intake::new(Offers::without_bases(context.create_rng(1))),
             needs_pass: false,
             sync_rate: SyncRate::default(),
-            source: Source::new(Publisher::new(signer), Offers::for_source(context.create_rng(2))),
+            source: Source::new(
+                Publisher::new(signer),
+                Offers::for_source(context.create_rng(2)),
+                TailSender::new(context.create_rng(3)),
+            ),
             store: Store::default(),
             acknowledger: Acknowledger::default(),
             inbox: Inbox::default(),
@@ -120,6 +129,7 @@ impl Lanes {
             completed: CompletedBatches::default(),
             backlog: Backlog::default(),
             prompt_body_bytes: INITIAL_INLINE_BYTES,
+            link_bytes_per_second: 0,
             polled_view: View::ZERO,
             verifier,
         }
@@ -148,6 +158,7 @@ impl Lanes {
         self.store.reserved_ids =
             current_assemblies.flat_map(|assembly| &assembly.named_ids).copied().collect();
         named_ids.extend(&self.store.reserved_ids);
+        self.inbox.match_tails(&mut self.store, context, outbox);
         let completed_ids = self.store.poll_batches(&named_ids, chain, context, outbox);
         if !chain.get_windows().is_lagging() {
             self.completed.insert_batches(&completed_ids);
@@ -165,6 +176,9 @@ impl Lanes {
             bases.arrived_view = chain.get_view();
         }
         self.cuts.update_exclusions(&self.store, context);
+        if self.polled_view != chain.get_view() {
+            self.link_bytes_per_second = proposals.get_spreads().estimate_link_bytes_per_second();
+        }
         self.prompt_body_bytes =
             proposals.get_spreads().find_body_bytes(2 * context.timeouts.local_us, INITIAL_INLINE_BYTES);
     }
@@ -229,30 +243,31 @@ impl Lanes {
         };
         // ORDER: a late block of a long slot may not yet hold a transaction with a distant expiry, which then ends its feed.
         let is_due = |candidate: &Candidate| is_includable(candidate.expires_at_ms, slot_time_ms);
-        let streams = Vec::from_iter(self.inbox.iter_streams(parent, chain).map(|(weight, entries)| {
-            (weight, Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction)), entries)
-        }));
-        let mut feeds = Vec::new();
+        // Each with its weight, its batches, and the offered entries that follow them.
+        let mut inputs = Vec::new();
         for (source, lane) in self.store.iter_lanes() {
             if self.store.has_equivocated(source) || self.cuts.is_excluded(source, context) {
                 continue;
             }
-            let candidates = lane
-                .iter_available(self.store.get_pull_delay_us(context), context)
-                .flat_map(Candidate::iter_open);
-            let weight = topology.get_mean_region_size();
-            feeds.push(Feed {
-                weight,
-                candidates: candidates.filter(is_pending).take_while(is_due).collect(),
-            });
+            let batches = Vec::from_iter(lane.iter_available(self.store.get_pull_delay_us(context), context));
+            let tail = self.inbox.find_tail(source, lane, batches.len());
+            inputs.push((topology.get_mean_region_size(), batches, tail));
         }
-        for (weight, ids, entries) in &streams {
-            let candidates = ids.iter().zip(*entries).map(|(id, entry)| Candidate::from_offer(id, entry));
-            feeds.push(Feed {
-                weight: *weight,
-                candidates: candidates.filter(is_pending).take_while(is_due).collect(),
-            });
-        }
+        let offers = self.inbox.iter_streams(parent, chain);
+        inputs.extend(offers.map(|(weight, entries)| (weight, Vec::new(), entries)));
+        let offered_ids =
+            Vec::from_iter(inputs.iter().map(|(.., entries)| {
+                Transaction::compute_ids(entries.iter().map(|entry| &entry.transaction))
+            }));
+        let feeds =
+            Vec::from_iter(inputs.iter().zip(&offered_ids).map(|((weight, batches, entries), ids)| {
+                let offered = ids.iter().zip(*entries).map(|(id, entry)| Candidate::from_offer(id, entry));
+                let candidates = batches.iter().copied().flat_map(Candidate::iter_open).chain(offered);
+                Feed {
+                    weight: *weight,
+                    candidates: candidates.filter(is_pending).take_while(is_due).collect(),
+                }
+            }));
         let (max_inline_bytes, max_work) =
             (self.get_max_inline_bytes(context), limit_work(max_work, context));
         select_transactions(
@@ -300,6 +315,7 @@ impl Lanes {
         let limits = InlineLimits {
             max_bytes: self.get_max_inline_bytes(context),
             max_work: limit_work(max_work, context),
+            link_bytes_per_second: self.link_bytes_per_second,
         };
         self.source.poll(limits, &mut self.store, chain, context, outbox);
     }

@@ -1,6 +1,6 @@
 //! Streams transactions to the next proposer, whose block then carries them inline.
 //!
-//! A source offers what follows a [base](super::bases). An entry validator offers all that is not final.
+//! A source offers what follows a [base](super::bases), or the [tail](super::tails) of its batches. An entry validator offers all that is not final.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use tiercert_types::{Block, ValidatorIndex, View};
 
 use super::{
     bases::{Bases, extends_base, is_proposer_absent},
-    closing::find_closing,
+    closing::{Closing, find_closing},
     selection::PendingIds,
     stream::{MAX_INTERVAL_US, MIN_INTERVAL_US, StreamSender},
 };
@@ -45,6 +45,10 @@ pub struct Offers {
     pub bases: Option<Bases>,
 }
 
+pub fn find_offer_closing(chain: &Chain, context: &Context) -> Closing {
+    find_closing(LEAD_US, View::ZERO, chain, context)
+}
+
 /// The views that get offers. If views take longer than slots, the one before `first_reachable` is still open too.
 fn iter_offered_views(first_reachable: View, chain: &Chain, context: &Context) -> impl Iterator<Item = View> {
     let is_absent = |offset: &u64| is_proposer_absent(first_reachable + *offset, chain, context);
@@ -61,12 +65,12 @@ fn select_transit(region: usize, context: &Context) -> Option<ValidatorIndex> {
 }
 
 impl Offers {
-    pub fn for_entry_validator(rng: ChaCha8Rng) -> Self {
+    pub fn without_bases(rng: ChaCha8Rng) -> Self {
         Self { rng, streams: BTreeMap::new(), send_at_us: 0, bases: None }
     }
 
     pub fn for_source(rng: ChaCha8Rng) -> Self {
-        Self { bases: Some(Bases::default()), ..Self::for_entry_validator(rng) }
+        Self { bases: Some(Bases::default()), ..Self::without_bases(rng) }
     }
 
     /// Returns the block after which new streams start, if they have a base.
@@ -103,6 +107,16 @@ impl Offers {
             included.last().map(|(number, _)| (number + 1, base))
         });
         let (next_number, base) = omitted.map_or((0, None), |(number, base)| (number, Some(base)));
+        self.open_stream(key, next_number, base, context);
+    }
+
+    fn open_stream(
+        &mut self,
+        key: (View, ValidatorIndex),
+        next_number: u64,
+        base: Option<BlockId>,
+        context: &Context,
+    ) {
         let first_base = self.streams.get(&key).map_or(base, |replaced| replaced.first_base);
         let sender = StreamSender::new(Segment::build_stream_id(self.rng.random(), context.config.index));
         self.streams.insert(key, OfferedStream { sender, next_number, sent_bytes: 0, base, first_base });
@@ -118,11 +132,8 @@ impl Offers {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        let (closing, now_us) = (find_closing(LEAD_US, View::ZERO, chain, context), context.now.monotonic_us);
-        outbox.timers.wake_at(closing.time_us);
+        let closing = find_offer_closing(chain, context);
         let parent = self.predict_parent(chain, context, outbox);
-        self.streams.retain(|(view, _), _| *view >= chain.get_view());
-        let mut has_sent = false;
         for view in iter_offered_views(closing.view, chain, context) {
             let proposer = chain.get_proposer(view);
             let needs_start = match self.streams.get(&(view, proposer)) {
@@ -137,6 +148,62 @@ impl Offers {
             if needs_start {
                 self.start_stream((view, proposer), parent, iter_from(0), chain, context);
             }
+        }
+        self.continue_streams(iter_from, max_bytes, &closing, chain, context, outbox);
+    }
+
+    pub fn has_stream(&self, view: View, chain: &Chain) -> bool {
+        self.streams.contains_key(&(view, chain.get_proposer(view)))
+    }
+
+    /// Starts the missing streams of the views from `first_view` on, with the first entry and with `base`.
+    pub fn start_streams(
+        &mut self,
+        first_view: View,
+        base: Option<BlockId>,
+        chain: &Chain,
+        context: &Context,
+    ) {
+        for view in iter_offered_views(first_view, chain, context) {
+            if view >= first_view && !self.has_stream(view, chain) {
+                self.open_stream((view, chain.get_proposer(view)), 0, base, context);
+            }
+        }
+    }
+
+    /// The next messages do not wait for their interval.
+    pub fn end_interval(&mut self) {
+        self.send_at_us = 0;
+    }
+
+    /// Sends nothing more on the streams for which `is_ended` holds. It gets the view, and the first unsent number.
+    pub fn end_streams(&mut self, is_ended: impl Fn(View, u64) -> bool) {
+        for (&(view, _), stream) in &mut self.streams {
+            if is_ended(view, stream.next_number) {
+                stream.sent_bytes = usize::MAX;
+            }
+        }
+    }
+
+    pub fn remove_streams(&mut self) {
+        self.streams.clear();
+    }
+
+    /// As [`Self::send_due`], but it starts no stream.
+    pub fn continue_streams<I: Iterator<Item = (u64, LaneEntry)>>(
+        &mut self,
+        iter_from: impl Fn(u64) -> I,
+        max_bytes: usize,
+        closing: &Closing,
+        chain: &Chain,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let (now_us, mut has_sent) = (context.now.monotonic_us, false);
+        outbox.timers.wake_at(closing.time_us);
+        self.streams.retain(|(view, _), _| *view >= chain.get_view());
+        for view in iter_offered_views(closing.view, chain, context) {
+            let proposer = chain.get_proposer(view);
             let Some(stream) = self.streams.get_mut(&(view, proposer)) else { continue };
             if stream.sent_bytes >= max_bytes
                 || iter_from(stream.next_number).next().is_none()

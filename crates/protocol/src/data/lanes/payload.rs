@@ -6,12 +6,21 @@ use tiercert_types::{Block, EntryList};
 
 use crate::{execution::Work, message::LaneEntry};
 
-pub fn encode_payload(entries: Vec<LaneEntry>) -> Bytes {
+pub fn encode_payload(entries: &[LaneEntry]) -> Bytes {
     let has_gas = entries.iter().any(|entry| entry.gas > 0);
     let gas_amounts = Vec::from_iter(entries.iter().filter(|_| has_gas).map(|entry| entry.gas));
     let mut payload = borsh::to_vec(&gas_amounts).expect("encoding into a vector cannot fail");
     Block::append_transactions(&mut payload, entries.iter().map(|entry| &entry.transaction));
     payload.into()
+}
+
+/// Returns the number of the first `entries` whose payload has at least `payload_bytes`.
+pub fn count_encoded_entries(entries: &[LaneEntry], payload_bytes: usize) -> Option<usize> {
+    let (mut byte_count, mut has_gas) = (size_of::<u32>(), false);
+    (1..).zip(entries).find_map(|(count, entry)| {
+        (byte_count, has_gas) = (byte_count + entry.transaction.get_encoded_size(), has_gas || entry.gas > 0);
+        (byte_count + usize::from(has_gas) * count * size_of::<u64>() >= payload_bytes).then_some(count)
+    })
 }
 
 pub struct Payload {

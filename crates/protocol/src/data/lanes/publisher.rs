@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use tiercert_types::{ValidatorIndex, View, development::LaneStatistics};
 
-use super::{acknowledger::uses_combiners, payload::encode_payload, store::Store, window::Window};
+use super::{
+    acknowledger::uses_combiners, payload::encode_payload, store::Store, tails::RESTART_DISTANCE,
+    window::Window,
+};
 use crate::{
     chain::Chain,
     coding::StripeLayout,
@@ -80,9 +83,19 @@ impl Publisher {
 
     /// The wall clock orders the batches of a restarted source after its earlier ones.
     pub fn get_next_sequence(&self, store: &Store, context: &Context) -> Sequence {
-        let min_sequence = store.get_lane(context.config.index).map_or(0, |lane| lane.first_open);
+        let min_sequence =
+            store.get_lane(context.config.index).map_or(0, |lane| lane.first_open + RESTART_DISTANCE);
         self.last_sequence
             .map_or(min_sequence.max(context.now.wall_us + 1), |last_sequence| last_sequence + 1)
+    }
+
+    pub fn get_last_sequence(&self) -> Option<Sequence> {
+        self.last_sequence
+    }
+
+    /// No tail of the abandoned batches may follow the next ones.
+    pub fn skip_sequences(&mut self) {
+        self.last_sequence = self.last_sequence.map(|sequence| sequence + RESTART_DISTANCE);
     }
 
     /// Limits the lane if the blocks have fallen behind it.
@@ -154,7 +167,7 @@ impl Publisher {
         let config = &context.config;
         let sequence = self.get_next_sequence(store, context);
         self.last_sequence = Some(sequence);
-        let payload = encode_payload(entries);
+        let payload = encode_payload(&entries);
         let (transits, relay_count) = (plan_transits(chain, context), count_batch_relays(&config.topology));
         // With the parity of a block, a small batch needs no repair after its transit region has failed.
         let (layout, stripes) = if relay_count.is_none()

@@ -260,9 +260,15 @@ pub fn select_transactions<'a>(
     let count = feeds.iter().map(|feed| feed.candidates.len()).sum();
     let mut selected_ids = HashSet::with_capacity_and_hasher(count, IdHasher::default());
     let (mut inline, mut named, mut encoded_size) = (Vec::new(), Vec::with_capacity(count), 0);
+    // ORDER: the inline transactions follow all batches in the block, so the copy in a batch is the one to keep.
+    let iter_candidates = |is_inline| {
+        let candidates = feeds.iter().flat_map(|feed| &feed.candidates);
+        candidates.filter(move |candidate| matches!(candidate.origin, Origin::Offer(_)) == is_inline)
+    };
     // Each has been counted once. The gas that another feed claims for it must not end the block.
-    for candidate in
-        feeds.iter().flat_map(|feed| &feed.candidates).filter(|candidate| selected_ids.insert(candidate.id))
+    for candidate in iter_candidates(false)
+        .chain(iter_candidates(true))
+        .filter(|candidate| selected_ids.insert(candidate.id))
     {
         match candidate.origin {
             Origin::Offer(transaction) => inline.push(transaction.clone()),

@@ -13,6 +13,7 @@ use super::{
     publisher::{MAX_BATCH_BYTES, Publisher, compute_full_batch_work},
     queue::Queue,
     store::{Lane, Store},
+    tails::{TailPlan, TailSender},
 };
 use crate::{
     budget::{compute_transactions_cost_us, get_transaction_cost_us},
@@ -32,16 +33,17 @@ const LOAD_SLOT_COUNT: u64 = 8;
 const REPETITION_US: u64 = 500_000;
 /// A transaction waits no longer for its batch, whatever the block interval is.
 const MAX_BATCH_WAIT_US: u64 = 650_000;
-/// A batch passes this many links in a row, and each takes about the spread of its stripes.
+/// A batch passes this many links in a row, and each takes about the spread of its stripes. Without a tail, that sets its lead.
 const SPREAD_COUNT: u64 = 3;
 /// The least time between two full batches below the largest size. Each costs every validator several messages.
 const MIN_BATCH_INTERVAL_US: u64 = 20_000;
 
-/// What one block may carry inline.
+/// What one block may carry inline, and the rate of this validator's link.
 #[derive(Clone, Copy)]
 pub struct InlineLimits {
     pub max_bytes: usize,
     pub max_work: Work,
+    pub link_bytes_per_second: u64,
 }
 
 struct OrderedEntry {
@@ -55,6 +57,7 @@ pub struct Source {
     pub queue: Queue,
     pub publisher: Publisher,
     pub offers: Offers,
+    tails: TailSender,
     is_offering: bool,
     /// The monotonic time from which the load may be offered again. Each switch repeats what is not final.
     batches_until_us: u64,
@@ -81,8 +84,16 @@ pub struct Source {
     misses: Misses,
 }
 
+fn iter_entries_from(
+    ordered: &VecDeque<OrderedEntry>,
+    first_number: u64,
+) -> impl Iterator<Item = (u64, LaneEntry)> {
+    let first_index = ordered.partition_point(|ordered| ordered.number < first_number);
+    ordered.range(first_index..).map(|ordered| (ordered.number, ordered.entry.clone()))
+}
+
 impl Source {
-    pub fn new(publisher: Publisher, offers: Offers) -> Self {
+    pub fn new(publisher: Publisher, offers: Offers, tails: TailSender) -> Self {
         let (queue, ordered, ordered_bytes, ordered_work, next_number) = Default::default();
         let (received_bytes, chain_bytes, closing, closing_view, closed_view, sealed_at_us) =
             Default::default();
@@ -90,6 +101,7 @@ impl Source {
             queue,
             publisher,
             offers,
+            tails,
             is_offering: true,
             batches_until_us: 0,
             ordered,
@@ -132,20 +144,24 @@ impl Source {
         self.open_ids = None;
         self.queue.record_new(compute_transactions_cost_us(body_bytes, transaction_count), context);
         self.chain_bytes.add_bytes(body_bytes, LOAD_SLOT_COUNT * context.timeouts.block_interval_us, context);
-        self.prefers_offers = context.config.validator_count >= LARGE_SET_SIZE
+        self.prefers_offers = context.config.topology.rule_size >= LARGE_SET_SIZE
             && self.is_chain_load_below(MAX_INLINE_LOAD_BYTES, context);
-        if self.is_offering && !self.ordered.is_empty() {
-            let index = chain.read_transaction_index();
-            self.retain_entries(|OrderedEntry { entry: LaneEntry { transaction, .. }, .. }| {
-                transaction.expires_at_ms > slot_time_ms
-                    && index.get_height(&transaction.compute_id(), transaction.expires_at_ms).is_none()
-            });
+        let index = chain.read_transaction_index();
+        let is_open = |OrderedEntry { entry: LaneEntry { transaction, .. }, .. }: &OrderedEntry| {
+            transaction.expires_at_ms > slot_time_ms
+                && index.get_height(&transaction.compute_id(), transaction.expires_at_ms).is_none()
+        };
+        if self.is_offering {
+            self.retain_entries(is_open);
         }
+        // The block may have taken the first ones from the tail. They stay, so that the next tail matches its batches.
+        let unbatched_count =
+            self.ordered.len() - self.ordered.iter().take_while(|ordered| !is_open(ordered)).count();
         let open_lane = store.get_lane(context.config.index).filter(|_| !self.is_offering);
         let batched_count = open_lane.map_or(0, |lane| lane.sum_open_work().transaction_count as usize);
         self.misses.record_final(
             block,
-            batched_count + self.ordered.len() + self.queue.count_entries(),
+            batched_count + unbatched_count + self.queue.count_entries(),
             context,
         );
     }
@@ -254,6 +270,7 @@ impl Source {
     /// Offers and batches each start with the oldest entry that the other has not made final.
     fn switch_mode(&mut self, store: &Store, context: &Context) {
         self.is_offering = !self.is_offering;
+        self.tails.remove_tails();
         if !self.is_offering {
             return self.retain_entries(|ordered| !ordered.is_batched);
         }
@@ -273,6 +290,7 @@ impl Source {
         }
         self.ordered.iter_mut().for_each(|ordered| ordered.is_batched = false);
         store.settle_own_lane(context);
+        self.publisher.skip_sequences();
     }
 
     /// Drops all entries that no batch has.
@@ -280,6 +298,7 @@ impl Source {
         // ORDER: no stream continues after its dropped entries, and later offers start with the open batches again.
         (self.queue, self.closing, self.open_ids) = Default::default();
         self.retain_entries(|_| false);
+        self.tails.remove_tails();
         self.is_offering = false;
     }
 
@@ -314,15 +333,39 @@ impl Source {
         }
         if self.is_offering {
             self.take_entries(usize::MAX, (Work::UNLIMITED, limits.max_work), store, chain, context);
-            let iter_from = |first_number| {
-                let first_index = self.ordered.partition_point(|ordered| ordered.number < first_number);
-                self.ordered.range(first_index..).map(|ordered| (ordered.number, ordered.entry.clone()))
-            };
+            let iter_from = |first_number| iter_entries_from(&self.ordered, first_number);
             self.offers.send_due(iter_from, 2 * limits.max_bytes, chain, context, outbox);
         } else {
             self.send_due_batch(limits, store, chain, context, outbox);
         }
         self.queue.send_receipts(self.publisher.window.is_limited(context), outbox);
+    }
+
+    /// Returns `None` while a second copy of the load would compete with the batches, and while views take longer than
+    /// slots. A late batch then costs no slot, and each entry would be in several tails.
+    fn plan_tail(
+        &mut self,
+        chain_bytes_per_second: u64,
+        limits: InlineLimits,
+        store: &Store,
+        chain: &Chain,
+        context: &Context,
+    ) -> Option<TailPlan> {
+        let slot = context.config.slots.get_slot_at(context.get_cluster_time().wall_us / 1000);
+        let is_punctual = slot <= chain.get_latest().block.header.slot + 1;
+        let own_bytes_per_second =
+            self.received_bytes.sum_bytes(context) as u64 * 1_000_000 / context.timeouts.block_interval_us;
+        // A region that no quorum needs limits no lane, but its links may have no room for more.
+        let window = &self.publisher.window;
+        let is_limited =
+            window.is_limited(context) || store.has_limited_lane(context) || !window.do_regions_keep_up;
+        TailPlan::new(
+            own_bytes_per_second,
+            chain_bytes_per_second,
+            limits.max_bytes,
+            limits.link_bytes_per_second,
+        )
+        .filter(|_| is_punctual && !is_limited)
     }
 
     /// Seals a batch that is full, or is the last to reach the next proposer, if the window has room for it.
@@ -350,7 +393,15 @@ impl Source {
         }
         let batch_bytes = self.ordered_bytes.min(full_bytes);
         let (timeouts, spread_us) = (&context.timeouts, store.spreads.predict_spread_us(batch_bytes as u32));
-        let lead_us = (timeouts.local_us / 2 + SPREAD_COUNT * spread_us).min(2 * timeouts.delay_us);
+        let relayed_lead_us = (timeouts.local_us / 2 + SPREAD_COUNT * spread_us).min(2 * timeouts.delay_us);
+        let plan = self.plan_tail(chain_bytes_per_second, limits, store, chain, context);
+        let lead_us = plan.map_or(relayed_lead_us, |plan| plan.lead_us);
+        // ORDER: the earlier batches have all that precedes `ordered` and is not final.
+        let start = plan.zip(self.publisher.get_last_sequence().map(|sequence| sequence + 1));
+        let is_tail_blocked = start.is_some_and(|(plan, sequence)| {
+            !self.tails.start_tail(plan, sequence, self.ordered_bytes, chain, context)
+        });
+        self.tails.send_due(|number| iter_entries_from(&self.ordered, number), chain, context, outbox);
         let closing = find_closing(lead_us, self.closed_view, chain, context);
         let latest = (context.get_deadline_us(MAX_BATCH_WAIT_US), View::ZERO);
         let (closes_at_us, view) = self.closing.unwrap_or(latest).min((closing.time_us, closing.view));
@@ -358,7 +409,7 @@ impl Source {
         let is_closing = outbox.timers.poll(closes_at_us);
         let is_due = is_closing
             || batch_bytes == MAX_BATCH_BYTES
-            || ((batch_bytes == full_bytes || self.ordered_work.has_reached(full_work))
+            || ((is_tail_blocked || batch_bytes == full_bytes || self.ordered_work.has_reached(full_work))
                 && outbox.timers.poll(self.sealed_at_us + MIN_BATCH_INTERVAL_US));
         if is_due && store.is_own_lane_work_full(limits.max_work, context) {
             return self.publisher.window.limit_lane(context);
@@ -366,6 +417,7 @@ impl Source {
         if !is_due || !self.publisher.poll_room(batch_bytes, store, context, &mut outbox.timers) {
             return;
         }
+        self.tails.flush_entries(|number| iter_entries_from(&self.ordered, number), chain, context, outbox);
         let (mut entries, end_bytes) = (Vec::new(), self.ordered_bytes - batch_bytes);
         let mut batch_work = Work::default();
         while self.ordered_bytes > end_bytes
@@ -381,9 +433,14 @@ impl Source {
             self.closing = None;
             // A large batch leaves so early that a small one for the same proposer is worthwhile.
             if is_closing
-                && (std::mem::replace(&mut self.closing_view, view) == view || lead_us <= timeouts.local_us)
+                && (std::mem::replace(&mut self.closing_view, view) == view
+                    || plan.is_some()
+                    || lead_us <= timeouts.local_us)
             {
                 self.closed_view = view;
+                if plan.is_some_and(|plan| !plan.goes_inline) {
+                    self.tails.end_tails_through(view);
+                }
             }
         }
         self.sealed_at_us = outbox.timers.start(0);

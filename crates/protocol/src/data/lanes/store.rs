@@ -58,6 +58,8 @@ pub struct Batch {
     first_final_count: u64,
     /// Whether a current source has sent it within the limits. Otherwise only a cut has asked for it.
     is_regular: bool,
+    /// Whether a tail has completed it. Its stripes are then duplicates without any queue.
+    is_from_tail: bool,
 }
 
 impl Batch {
@@ -386,6 +388,7 @@ impl Store {
             dropped_at_us,
             first_final_count: self.final_count,
             is_regular,
+            is_from_tail: false,
         };
         lane.next_drop_at_us = lane.next_drop_at_us.min(dropped_at_us);
         lane.active.insert(id.sequence);
@@ -413,15 +416,18 @@ impl Store {
             self.insert_batch(signed, assembly, is_regular, context);
         }
         let lane = self.lanes.get_mut(&id.source).expect("the lane was inserted");
-        let Some(Batch { assembly, progress_at_us, regular_at_us, .. }) = lane.batches.get_mut(&id.sequence)
+        let Some(Batch { assembly, progress_at_us, regular_at_us, is_from_tail, .. }) =
+            lane.batches.get_mut(&id.sequence)
         else {
             return;
         };
         lane.active.insert(id.sequence);
         let is_held = |(index, _): &(u8, _)| assembly.get_stripe((*index).into()).is_some();
         // A repaired stripe is late by the delay itself, which it would raise without end.
-        let is_duplicate =
-            !is_repair && !assembly.get_proposal().layout.is_copied() && stripes.iter().any(is_held);
+        let is_duplicate = !is_repair
+            && !*is_from_tail
+            && !assembly.get_proposal().layout.is_copied()
+            && stripes.iter().any(is_held);
         if !assembly.is_complete() && !stripes.iter().all(is_held) {
             *progress_at_us = now_us;
             *regular_at_us = if is_repair { *regular_at_us } else { now_us };
@@ -430,6 +436,15 @@ impl Store {
         assembly.insert(sender, (stripes, announced, is_repair), context, outbox);
         if is_duplicate {
             self.duplicate_age.record_sample(age_us, now_us);
+        }
+    }
+
+    /// Takes the data stripes of a held batch, which this validator has cut from the tail of its source.
+    pub fn complete_from_tail(&mut self, message: BatchStripes, context: &Context, outbox: &mut Outbox) {
+        let id = message.batch.header.id;
+        self.handle_stripes(id.source, message, false, context, outbox);
+        if let Some(batch) = self.get_batch_mut(id) {
+            (batch.is_from_tail, batch.regular_at_us) = (true, batch.progress_at_us);
         }
     }
 

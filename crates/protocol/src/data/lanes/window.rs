@@ -28,6 +28,11 @@ const LATE_QUEUEING_US: u64 = 120_000;
 /// A lane stays limited for this long after an acknowledgement was late, or the blocks fell behind.
 pub const LIMITED_US: u64 = 1_000_000;
 
+/// A region keeps up if a third of its validators have acknowledged a batch of this age.
+const REGION_CHECK_US: u64 = 600_000;
+/// An idle lane forgets half of what its links have carried in this time.
+const PROVEN_HALF_LIFE_US: u64 = 30_000_000;
+
 /// A limited lane's window holds this many full batches, so that acknowledgements return while others are under way. Any
 /// other has one less.
 const BATCH_COUNT: usize = 3;
@@ -39,6 +44,7 @@ struct SentBatch {
     body_bytes: usize,
     /// The window at that time, as far as it was in use.
     used_bytes: usize,
+    in_flight_bytes: usize,
     sent_at_us: u64,
 }
 
@@ -55,6 +61,13 @@ pub struct Window {
     /// The target of this lane.
     queueing_us: u64,
     limited_until_us: u64,
+    /// The most bytes in flight that a quorum has acknowledged since the lane was last limited.
+    proven_bytes: usize,
+    last_sequence: Sequence,
+    /// The batch that the next check of the regions is for, with its monotonic sending time.
+    checked_batch: Option<(Sequence, u64)>,
+    /// The result of the last one.
+    pub do_regions_keep_up: bool,
     released_at_us: Option<u64>,
     /// That of the latest released batch.
     round_trip_us: u64,
@@ -74,7 +87,8 @@ impl Window {
         (statistics.window_bytes, statistics.round_trip_us) = (self.window_bytes as u64, self.round_trip_us);
     }
 
-    /// Starts a lane that has been idle at its part of the chain's rate, and higher unless it `is_limited`, since the links are slow or busy.
+    /// Starts a lane that has been idle at its part of the chain's rate. Unless it `is_limited`, since the links are slow or
+    /// busy, it gets at least its part of `INITIAL_BYTES` and what remains of `proven_bytes`.
     /// Half of the `offered_bytes`, which proposers have just taken inline, is safe even then.
     pub fn restart_if_idle(
         &mut self,
@@ -97,7 +111,10 @@ impl Window {
         } else {
             INITIAL_BYTES
         };
-        self.window_bytes = rate_bytes.max(min_bytes) / lane_count;
+        let idle_us = context.now.monotonic_us - self.released_at_us.unwrap_or(0);
+        let proven_bytes = self.proven_bytes.unbounded_shr((idle_us / PROVEN_HALF_LIFE_US) as u32);
+        self.window_bytes =
+            (rate_bytes.max(min_bytes) / lane_count).max(if is_limited { 0 } else { proven_bytes });
         if is_limited {
             self.limit_lane(context);
         }
@@ -130,14 +147,29 @@ impl Window {
     }
 
     pub fn record_batch(&mut self, sequence: Sequence, body_bytes: usize, context: &Context) {
+        self.last_sequence = sequence;
+        self.check_regions(context);
         let in_flight_bytes = self.sum_in_flight_bytes() + body_bytes;
         let used_bytes = self.window_bytes.min(BATCH_COUNT * in_flight_bytes);
         self.in_flight.push_back(SentBatch {
             sequence,
             body_bytes,
             used_bytes,
+            in_flight_bytes,
             sent_at_us: context.now.monotonic_us,
         });
+    }
+
+    fn check_regions(&mut self, context: &Context) {
+        let now_us = context.now.monotonic_us;
+        let (sequence, sent_at_us) = *self.checked_batch.get_or_insert((self.last_sequence, now_us));
+        if sent_at_us + REGION_CHECK_US <= now_us {
+            self.do_regions_keep_up = context.config.topology.regions.iter().all(|members| {
+                3 * members.iter().filter(|&&member| self.has_acknowledged(member, sequence)).count()
+                    >= members.len()
+            });
+            self.checked_batch = Some((self.last_sequence, now_us));
+        }
     }
 
     /// The sequence and the monotonic sending time of the oldest batch in flight.
@@ -149,9 +181,9 @@ impl Window {
         self.acknowledgements.get(&validator).is_some_and(|held| held.id.sequence >= sequence)
     }
 
-    /// Whether the batch of `sequence` has been sent, while any is in flight.
+    /// Whether the batch of `sequence` has been sent.
     pub fn is_sent(&self, sequence: Sequence) -> bool {
-        self.in_flight.back().is_some_and(|last| sequence <= last.sequence)
+        sequence <= self.last_sequence
     }
 
     pub fn insert_acknowledgement(&mut self, acknowledgement: Acknowledgement) {
@@ -191,13 +223,15 @@ impl Window {
     pub fn release_through(&mut self, sequence: Sequence, context: &Context) {
         let (now_us, lane_count) = (context.now.monotonic_us, context.config.topology.region_count);
         let target_us = self.get_target_us(context);
-        while let Some(SentBatch { sequence, used_bytes, sent_at_us, .. }) =
+        while let Some(SentBatch { sequence, used_bytes, in_flight_bytes, sent_at_us, .. }) =
             self.in_flight.pop_front_if(|batch| batch.sequence <= sequence)
         {
             let round_trip_us = (now_us - sent_at_us).max(1);
             if round_trip_us > self.get_late_us(context) {
                 self.limit_lane(context);
             }
+            self.proven_bytes =
+                if self.is_limited(context) { 0 } else { self.proven_bytes.max(in_flight_bytes) };
             let increase_bytes = INCREASE_BYTES / lane_count;
             let scaled_bytes = match self.is_limited(context) {
                 true => (used_bytes as u64 * target_us / round_trip_us).min(2 * used_bytes as u64) as usize,
