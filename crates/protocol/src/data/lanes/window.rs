@@ -12,6 +12,7 @@ use crate::{
     message::{Acknowledgement, Sequence},
     overlay::context::Context,
     time::Timers,
+    timeouts::FAILURE_US,
 };
 
 /// The first window of all lanes together. Links of 5 Mbit/s carry it within a second.
@@ -30,6 +31,8 @@ pub const LIMITED_US: u64 = 1_000_000;
 
 /// A region keeps up if a third of its validators have acknowledged a batch of this age.
 const REGION_CHECK_US: u64 = 600_000;
+/// One that was inactive may have no room on its links. It counts as lagging for `FAILURE_US` more, and each relapse doubles that.
+const MAX_SUSPICION_US: u64 = 64 * FAILURE_US;
 /// An idle lane forgets half of what its links have carried in this time.
 const PROVEN_HALF_LIFE_US: u64 = 30_000_000;
 
@@ -68,6 +71,9 @@ pub struct Window {
     checked_batch: Option<(Sequence, u64)>,
     /// The result of the last one.
     pub do_regions_keep_up: bool,
+    /// For how long after its last inactivity a region counts as lagging, and the monotonic end of that.
+    suspicion_us: u64,
+    suspect_until_us: u64,
     released_at_us: Option<u64>,
     /// That of the latest released batch.
     round_trip_us: u64,
@@ -79,6 +85,12 @@ fn compute_base_us(acknowledgement: &Acknowledgement, context: &Context) -> u64 
         (context.config.region, context.config.topology.get_region(acknowledgement.validator));
     let delay_us = if region == own_region { 0 } else { context.delays.get_delay_us(own_region, region) };
     2 * delay_us.min(context.timeouts.delay_us) + MAX_DELAY_US.min(acknowledgement.repair_wait_us.into())
+}
+
+/// Whether `predicate` holds for a third of each region.
+fn holds_in_each_region(predicate: impl Fn(ValidatorIndex) -> bool, context: &Context) -> bool {
+    let mut regions = context.config.topology.regions.iter();
+    regions.all(|members| 3 * members.iter().filter(|&&member| predicate(member)).count() >= members.len())
 }
 
 impl Window {
@@ -164,10 +176,16 @@ impl Window {
         let now_us = context.now.monotonic_us;
         let (sequence, sent_at_us) = *self.checked_batch.get_or_insert((self.last_sequence, now_us));
         if sent_at_us + REGION_CHECK_US <= now_us {
-            self.do_regions_keep_up = context.config.topology.regions.iter().all(|members| {
-                3 * members.iter().filter(|&&member| self.has_acknowledged(member, sequence)).count()
-                    >= members.len()
-            });
+            // One that catches up acknowledges batches too, but is not active.
+            let roles = context.get_current_roles();
+            if !holds_in_each_region(|member| roles.active.contains(member), context) {
+                if self.suspect_until_us <= now_us {
+                    self.suspicion_us = (2 * self.suspicion_us).clamp(FAILURE_US, MAX_SUSPICION_US);
+                }
+                self.suspect_until_us = now_us + self.suspicion_us;
+            }
+            self.do_regions_keep_up = self.suspect_until_us <= now_us
+                && holds_in_each_region(|member| self.has_acknowledged(member, sequence), context);
             self.checked_batch = Some((self.last_sequence, now_us));
         }
     }
