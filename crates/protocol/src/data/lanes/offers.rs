@@ -152,6 +152,10 @@ impl Offers {
         self.continue_streams(iter_from, max_bytes, &closing, chain, context, outbox);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
     pub fn has_stream(&self, view: View, chain: &Chain) -> bool {
         self.streams.contains_key(&(view, chain.get_proposer(view)))
     }

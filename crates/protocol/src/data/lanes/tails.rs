@@ -113,6 +113,9 @@ impl TailSender {
         context: &Context,
         outbox: &mut Outbox,
     ) {
+        if self.0.is_empty() {
+            return;
+        }
         let closing = find_offer_closing(chain, context);
         self.0.continue_streams(iter_from, 2 * get_start_bytes(context), &closing, chain, context, outbox);
     }
