@@ -129,6 +129,7 @@ Bugs:
 - [confinement-denies-parent-of-keys](bug-confinement-denies-parent-of-keys.md)
 - [deleted-results-directory-stops-application](bug-deleted-results-directory-stops-application.md)
 - [disconnect-keeps-refused-nonces](bug-disconnect-keeps-refused-nonces.md)
+- [execution-limit-estimate](bug-execution-limit-estimate.md)
 - [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
 - [follower-reorders-client](bug-follower-reorders-client.md)
 - [follower-skips-rejected-resend](bug-follower-skips-rejected-resend.md)
@@ -196,6 +197,7 @@ Bugs:
 - [admission-overrun](admission-overrun.md): when every view exceeds its slot
 - [slow-links](slow-links.md)
 - [feed-turns](feed-turns.md): feeds take turns to go first
+- [lane-tails](lane-tails.md): the tail of a lane
 
 Bugs:
 
@@ -204,6 +206,7 @@ Bugs:
 - [duplicates-were-free](bug-duplicates-were-free.md)
 - [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
 - [full-backlog-503](bug-full-backlog-503.md)
+- [gas-backlog-delays-light-client](bug-gas-backlog-delays-light-client.md)
 - [gas-backlog-refuses-light-client](bug-gas-backlog-refuses-light-client.md)
 - [k5-faulty-region-limits-blocks](bug-k5-faulty-region-limits-blocks.md)
 - [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
