@@ -154,7 +154,7 @@ A run shortly before, whose worst host lost 40%, had a round of 498 / 712, a tra
 | **A limited lane** proposes only what a quorum holds | A transaction takes 950 ms longer than a round at the peak, and 280 at the ordinary load. In the simulator, [one lane on slow links](hard-traffic.md) adds 500. The lanes' state on the machines was not recorded | A window that tells a busy host from a queue in a link |
 | **Hosts that lose half of their cores** | 41 validators need 2.8 cores at the peak, the harness 0.4, and the tunnels and the rest about 0.7. The two such hosts were 5 and 9% idle | Fewer validators on a host, or less than 34 ms of CPU time for a block, whose [floor is 9](cpu-at-the-peak.md) |
 
-None of these was built.
+None of these was built then. [The later measurements](speed-on-machines.md) also trace a transaction.
 
 ## The loss of a region
 
