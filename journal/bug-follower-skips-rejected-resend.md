@@ -10,4 +10,6 @@
 The first version lost an accepted transaction behind a rejected one that had never been accepted, as a second test showed. Such a batch is now repeated without the token.
 Ending every forwarded batch at a rejection would have cost a round trip for each invalid transaction. A leaver that forwards through the peer protocol has no such header, and keeps the bug.
 
-**Test.** `rejected_resend_holds_back_the_later_entries_for_six_blocks` and `rejected_entry_that_was_never_accepted_does_not_hold_back_a_resend`. Only the tester's script shows the upstream's part.
+That design left variants, and [was replaced](bug-rejected-entry-disables-resend-order.md).
+
+**Test.** `rejected_accepted_transaction_holds_back_the_later_ones_until_it_is_evicted`.

@@ -184,6 +184,7 @@ impl From<Refusal> for ApiError {
             Refusal::Overloaded => ErrorCode::Overloaded,
             Refusal::NoQuorum => ErrorCode::NoQuorum,
             Refusal::Syncing | Refusal::NoUpstream => ErrorCode::Syncing,
+            Refusal::Rejected => ErrorCode::InvalidRequest,
         };
         code.with_message(refusal.to_string())
     }

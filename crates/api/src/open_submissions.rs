@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tiercert_application::Origin;
-use tiercert_types::{Hash, IdHasher, Outcome, Submission};
+use tiercert_types::{ClientId, Hash, IdHasher, Outcome, Submission};
 use tokio::sync::watch;
 
 use crate::error::Result;
@@ -24,8 +24,14 @@ const MIN_CAPACITY: usize = 64;
 /// For each transaction of a request, its outcome unless it was refused or rejected. It is unset while the request is open.
 type PassedOutcomes = Option<Box<[Option<Outcome>]>>;
 
-/// An open request, and the index of a transaction in it.
-type Holder = (watch::Receiver<PassedOutcomes>, usize);
+/// An open request that has a transaction.
+struct Holder {
+    outcomes: watch::Receiver<PassedOutcomes>,
+    /// That of the transaction in the request.
+    index: usize,
+    /// It is `None` for a follower's request.
+    client: Option<ClientId>,
+}
 
 /// By id, the latest open request. `max_request_bytes` bounds it.
 #[derive(Default)]
@@ -34,6 +40,7 @@ pub(crate) struct OpenSubmissions(Mutex<HashMap<Hash, Holder, IdHasher>>);
 /// One request's part of [`OpenSubmissions`]. If it is dropped, the outcome of its copies is unknown.
 pub(crate) struct OpenRequest {
     table: Arc<OpenSubmissions>,
+    client: ClientId,
     ids: Vec<Hash>,
     /// The earlier holders of its transactions, each with the index in this request.
     originals: Vec<(usize, Holder)>,
@@ -47,18 +54,19 @@ impl OpenSubmissions {
         let ((outcomes, receiver), mut originals) = (watch::channel(None), Vec::new());
         let mut holders = self.0.lock();
         for (index, &id) in ids.iter().enumerate() {
+            let client = origin.via.is_empty().then_some(origin.client);
+            let holder = Holder { outcomes: receiver.clone(), index, client };
             match holders.entry(id) {
-                Entry::Vacant(entry) => _ = entry.insert((receiver.clone(), index)),
+                Entry::Vacant(entry) => _ = entry.insert(holder),
                 // A follower tracks its own attempts, and the original may wait for it if two followers list each other.
-                Entry::Occupied(entry) if !origin.via.is_empty() || entry.get().0.same_channel(&receiver) => {
-                }
-                Entry::Occupied(mut entry) => {
-                    originals.push((index, entry.insert((receiver.clone(), index))))
-                }
+                Entry::Occupied(entry)
+                    if client.is_none() || entry.get().outcomes.same_channel(&receiver) => {}
+                Entry::Occupied(mut entry) => originals.push((index, entry.insert(holder))),
             }
         }
         OpenRequest {
             table: self.clone(),
+            client: origin.client,
             ids,
             originals,
             outcomes,
@@ -74,14 +82,15 @@ impl OpenRequest {
         reply: impl Future<Output = Option<Vec<Result<Outcome>>>>,
     ) -> Option<Vec<Result<Outcome>>> {
         let mut outcomes = reply.await?;
-        for (index, (mut original, original_index)) in std::mem::take(&mut self.originals) {
+        for (index, mut original) in std::mem::take(&mut self.originals) {
             let Some(outcome @ (Err(_) | Ok(Outcome::Refused(_)))) = outcomes.get_mut(index) else {
                 continue;
             };
-            let passed = original.wait_for(Option::is_some).await.ok();
-            let passed = passed.and_then(|passed| passed.as_ref()?.get(original_index).copied());
+            let passed = original.outcomes.wait_for(Option::is_some).await.ok();
+            let passed = passed.and_then(|passed| passed.as_ref()?.get(original.index).copied());
             if let Some(passed) = passed.unwrap_or(Some(Outcome::Unknown)) {
-                *outcome = Ok(passed);
+                // ORDER: the pool orders the original only among the transactions of its own client.
+                *outcome = Ok(if original.client == Some(self.client) { passed } else { Outcome::Unknown });
             }
         }
         let get_passed = |outcome: &Result<Outcome>| {
@@ -97,7 +106,7 @@ impl Drop for OpenRequest {
         let (own, mut holders) = (self.outcomes.subscribe(), self.table.0.lock());
         for &id in &self.ids {
             if let Entry::Occupied(entry) = holders.entry(id)
-                && entry.get().0.same_channel(&own)
+                && entry.get().outcomes.same_channel(&own)
             {
                 entry.remove();
             }

@@ -2,6 +2,9 @@
 //!
 //! Clients take turns at CheckTx. The transactions of one client are checked and forwarded in their order of arrival,
 //! and a refusal also applies to all its later ones that wait, since those may depend on it, as by a nonce.
+//!
+//! A transaction with too much gas stays in the check state until the next Commit, so no later check of its client is
+//! accepted before that. Those form a *survey* instead, which finds the other such transactions in the same pause.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
@@ -10,12 +13,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::{ClientId, Hash, IdHasher, Outcome, Submission};
+use tiercert_types::{ClientId, Hash, IdHasher, Outcome, Refusal, Submission};
 use tokio::sync::oneshot;
 
 use crate::{
     error::{CheckError, RequestError},
-    interface::{ApplicationBlock, Origin, is_resend},
+    interface::{ApplicationBlock, Origin},
     mempool::{Mempool, Usage},
     request::{Part, Request, SubmissionResult},
 };
@@ -24,8 +27,8 @@ use crate::{
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it may wait in all. It is below the default timeout of a submission.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A request waits for this many blocks because of transactions with too much gas. Further ones pause nothing, so their
-/// successors may be accepted and then fail in a block.
+/// A transaction with too much gas can hide the next behind a used nonce. From this pause of a request on, what a survey
+/// rejects is refused, and not checked again.
 const MAX_GAS_PAUSE_COUNT: usize = 2;
 /// The texts of all rejections in unanswered requests. Above it, only the first of a request is kept.
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -46,7 +49,7 @@ struct Client {
     /// The requests that have a transaction to check or to forward, by number. Only the first one forwards.
     requests: VecDeque<Request>,
     /// Set from a rejection that lacked its request's `required_state` until the next Commit, after which the
-    /// transaction is checked again. No later one is checked meanwhile. Likewise after one with too much gas.
+    /// transaction is checked again. No later one is checked meanwhile. It is also set during a survey.
     paused_since: Option<Instant>,
     /// The start and the end of the pauses that a waiting request may have had, the oldest first.
     pauses: VecDeque<(Instant, Instant)>,
@@ -60,7 +63,7 @@ impl Client {
 
     /// Cancels the checks in flight, which are repeated after the next Commit.
     fn pause_checks(&mut self) {
-        self.paused_since = Some(Instant::now());
+        self.paused_since.get_or_insert_with(Instant::now);
         self.requests.iter_mut().for_each(|request| request.checking_count = 0);
     }
 
@@ -85,6 +88,8 @@ pub(crate) struct CheckQueue {
     clients: BTreeMap<ClientId, Client>,
     /// The clients that may have a transaction to check. One that is paused or has no room returns with the next Commit.
     scheduled: BTreeSet<ClientId>,
+    /// The clients that have had a transaction with too much gas since the last Commit, also those without a request.
+    surveyed: BTreeSet<ClientId>,
     /// The last one that had a turn.
     last_client: ClientId,
     /// The requests whose last part awaits the pool, by number.
@@ -111,7 +116,11 @@ impl CheckQueue {
         let (client, required_state) = (origin.client, self.mempool.get_required_state(min_slot_time_ms));
         let request = Request::new(self.last_request_number, submissions, origin, required_state, reply);
         if request.has_unforwarded() {
-            self.clients.entry(client).or_default().requests.push_back(request);
+            let state = self.clients.entry(client).or_default();
+            state.requests.push_back(request);
+            if self.surveyed.contains(&client) {
+                state.pause_checks();
+            }
             self.scheduled.insert(client);
         } else {
             request.send_reply();
@@ -153,13 +162,15 @@ impl CheckQueue {
             let max_length =
                 start_length + turn_length.max(free_count / (client_ids.len() - index)).clamp(1, free_count);
             let mut has_duplicate = false;
-            let client = self.clients.get_mut(&client_id).filter(|client| client.paused_since.is_none());
+            let is_survey = self.surveyed.contains(&client_id);
+            let client =
+                self.clients.get_mut(&client_id).filter(|client| is_survey || client.paused_since.is_none());
             'turn: for request in client.into_iter().flat_map(|client| &mut client.requests) {
-                for submission in &request.unchecked {
+                for submission in request.unchecked.iter().skip(request.surveyed_count) {
                     let id = submission.id;
                     let is_new = !self.mempool.contains(&id)
                         && !request.executed_ids.contains(&id)
-                        && !request.gas_errors.contains_key(&id);
+                        && !request.survey_errors.contains_key(&id);
                     if checks.len() == max_length
                         || (is_new && !self.mempool.has_room(client_id, own_usage, all_usage))
                     {
@@ -173,7 +184,7 @@ impl CheckQueue {
                         own_usage.add_entry(submission);
                         all_usage.add_entry(submission);
                     }
-                    request.checking_count += 1;
+                    *(if is_survey { &mut request.surveyed_count } else { &mut request.checking_count }) += 1;
                     let (request_number, submission) = (request.number, submission.clone());
                     checks.push(Check { client: client_id, request_number, submission, is_new });
                 }
@@ -203,12 +214,33 @@ impl CheckQueue {
 
     fn finish_check(&mut self, check: Check, verdict: Option<Verdict>) {
         let Check { client: client_id, request_number, submission, .. } = check;
+        let has_too_much_gas = matches!(verdict, Some(Err(CheckError::TooMuchGas { .. })));
+        self.apply_verdict(client_id, request_number, submission, verdict);
+        if has_too_much_gas && self.surveyed.insert(client_id) {
+            self.mempool.record_withdrawal();
+            if let Some(client) = self.clients.get_mut(&client_id) {
+                client.requests.iter_mut().for_each(|request| request.gas_pause_count += 1);
+                client.pause_checks();
+            }
+        }
+    }
+
+    fn apply_verdict(
+        &mut self,
+        client_id: ClientId,
+        request_number: u64,
+        submission: Submission,
+        verdict: Option<Verdict>,
+    ) {
         let (id, mut client) = (submission.id, self.clients.get_mut(&client_id));
         // A refusal or a pause may have cancelled the check.
         let mut request = client.as_mut().and_then(|client| client.find_request(request_number));
-        if let Some(Err(error @ CheckError::TooMuchGas { .. })) = &verdict {
-            self.mempool.record_withdrawal();
-            request.iter_mut().for_each(|request| _ = request.gas_errors.insert(id, error.clone()));
+        if let (Some(request), Some(Err(error))) = (&mut request, &verdict) {
+            if matches!(error, CheckError::TooMuchGas { .. }) {
+                request.survey_errors.insert(id, error.clone());
+            } else if self.surveyed.contains(&client_id) && request.gas_pause_count >= MAX_GAS_PAUSE_COUNT {
+                request.survey_errors.insert(id, RequestError::Overloaded.into());
+            }
         }
         let request = request.filter(|request| request.checking_count > 0);
         if let Some(Ok(gas_wanted)) = verdict {
@@ -217,22 +249,11 @@ impl CheckQueue {
         let Some(request) = request else { return };
         match verdict {
             None if request.executed_ids.contains(&id) => drop(request.finish_check(Ok(Outcome::Accepted))),
-            None if let Some(error) = request.gas_errors.get(&id).cloned() => {
-                drop(request.finish_check(Err(error)))
-            }
+            None if let Some(error) = request.survey_errors.get(&id).cloned() => request.fail_check(error),
             None | Some(Ok(_)) => request.accept_check(&mut self.mempool),
             // Rule 6.
             Some(Err(CheckError::Rejected { .. })) if !self.mempool.has_reached(request.required_state) => {
                 client.expect("a request has a client").pause_checks();
-            }
-            // The application has accepted it, so the client's later checks have seen its effect.
-            Some(Err(error @ CheckError::TooMuchGas { .. })) => {
-                request.finish_check(Err(error));
-                let client = client.expect("a request has a client");
-                if client.requests.iter().all(|request| request.gas_pause_count < MAX_GAS_PAUSE_COUNT) {
-                    client.requests.iter_mut().for_each(|request| request.gas_pause_count += 1);
-                    client.pause_checks();
-                }
             }
             Some(Err(mut error)) => {
                 if let CheckError::Rejected { codespace, log, .. } = &mut error {
@@ -244,11 +265,7 @@ impl CheckQueue {
                         self.text_bytes += text_bytes;
                     }
                 }
-                request.finish_check(Err(error));
-                if is_resend(&request.origin.via) {
-                    request.checking_count = 0;
-                    request.refuse_unchecked(&Err(RequestError::NotReady.into()));
-                }
+                request.fail_check(error);
             }
         }
     }
@@ -334,6 +351,9 @@ impl CheckQueue {
         let removed_ids = request.expect("a part has a request").record_outcomes(outcomes, &mut self.mempool);
         retired.into_iter().for_each(|request| self.retire_request(request));
         match outcomes.iter().find(|outcome| matches!(outcome, Outcome::Refused(_))) {
+            Some(Outcome::Refused(Refusal::Rejected)) => {
+                self.refuse_requests(client_id, 0, &Ok(Outcome::Refused(Refusal::NoUpstream)))
+            }
             Some(&refusal) => self.refuse_requests(client_id, 0, &Ok(refusal)),
             None => self.forward_requests(client_id, false),
         }
@@ -342,6 +362,7 @@ impl CheckQueue {
 
     pub fn apply_commit(&mut self, input: &ApplicationBlock) {
         self.mempool.apply_commit(input);
+        self.surveyed.clear();
         if self.clients.is_empty() {
             return;
         }
@@ -353,6 +374,7 @@ impl CheckQueue {
             for request in &mut client.requests {
                 let ids = request.unchecked.iter().map(|submission| submission.id);
                 request.executed_ids.extend(ids.filter(|id| executed_ids.contains(id)));
+                request.surveyed_count = 0;
             }
         }
         self.scheduled = self.clients.keys().copied().collect();

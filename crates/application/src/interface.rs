@@ -99,10 +99,9 @@ pub trait Node: Send + Sync + 'static {
     fn evict_transaction(&self, id: Hash);
 }
 
-/// In `tiercert-via`, it marks a batch with transactions that a follower has accepted. Their order needs each of them, so a
-/// rejection refuses the rest of that batch.
-pub const RESEND_TOKEN: &str = "resend";
+/// In `tiercert-via`, it marks a batch whose order needs each of its transactions, so a rejection refuses the rest.
+pub const STRICT_TOKEN: &str = "strict";
 
-pub fn is_resend(via: &[u8]) -> bool {
-    via.split(|&byte| byte == b',').any(|token| token.trim_ascii() == RESEND_TOKEN.as_bytes())
+pub fn is_strict_batch(via: &[u8]) -> bool {
+    via.split(|&byte| byte == b',').any(|token| token.trim_ascii() == STRICT_TOKEN.as_bytes())
 }

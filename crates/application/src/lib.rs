@@ -40,7 +40,9 @@ pub mod testing;
 pub use error::{CheckError, RequestError, ResultsError};
 pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
-pub use interface::{ApplicationBlock, Node, Options, Origin, Progress, RESEND_TOKEN, ReadError, is_resend};
+pub use interface::{
+    ApplicationBlock, Node, Options, Origin, Progress, ReadError, STRICT_TOKEN, is_strict_batch,
+};
 pub use process::{ApplicationCommand, CommandError, Confinement};
 pub use request::SubmissionResult;
 pub use restore::{RestoreError, Restorer};

@@ -9,8 +9,8 @@ use tiercert_types::{Hash, IdHasher, Outcome, Submission};
 use tokio::sync::oneshot;
 
 use crate::{
-    error::CheckError,
-    interface::Origin,
+    error::{CheckError, RequestError},
+    interface::{Origin, is_strict_batch},
     mempool::{Mempool, RequiredState},
 };
 
@@ -40,9 +40,11 @@ pub(crate) struct Request {
     pub checking_count: usize,
     /// Those of `unchecked` that have been executed since the arrival.
     pub executed_ids: HashSet<Hash, IdHasher>,
-    /// Those whose cancelled check showed too much gas. Another check would pause the client again.
-    pub gas_errors: HashMap<Hash, CheckError, IdHasher>,
-    /// The pauses of its client for such a transaction since the arrival.
+    /// The results that are known from a survey. Another check would pause the client again.
+    pub survey_errors: HashMap<Hash, CheckError, IdHasher>,
+    /// The first that many of `unchecked` have been passed in the present survey.
+    pub surveyed_count: usize,
+    /// The pauses of its client for too much gas since the arrival.
     pub gas_pause_count: usize,
     /// Each with its index in `results`.
     checked: Vec<(usize, Submission)>,
@@ -74,7 +76,8 @@ impl Request {
             unchecked: submissions.into(),
             checking_count: 0,
             executed_ids: HashSet::default(),
-            gas_errors: HashMap::default(),
+            survey_errors: HashMap::default(),
+            surveyed_count: 0,
             gas_pause_count: 0,
             checked: Vec::new(),
             forwarded: Vec::new(),
@@ -97,6 +100,15 @@ impl Request {
         self.checking_count -= 1;
         self.results.push(result);
         self.unchecked.pop_front().expect("a check in flight has a transaction")
+    }
+
+    /// Ends the first check in flight with `error`, and with it a strict batch.
+    pub fn fail_check(&mut self, error: CheckError) {
+        self.finish_check(Err(error));
+        if is_strict_batch(&self.origin.via) {
+            self.checking_count = 0;
+            self.refuse_unchecked(&Err(RequestError::NotReady.into()));
+        }
     }
 
     /// Ends the first check in flight, whose transaction is in `mempool`.

@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tiercert_application::Origin;
+use tiercert_application::{Origin, is_strict_batch};
 use tiercert_types::{
     ClientId, Hash, Outcome, Submission, Transaction,
     batch::{BINARY_CONTENT_TYPE, BatchError, MAX_BATCH_LENGTH, MAX_BATCH_RESPONSE_BYTES, decode_batch},
@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     client_budget::Lease,
-    error::{ApiError, Result},
+    error::{ApiError, ErrorCode, Result},
     json::append_json,
     state::ApiState,
     submission::{
@@ -98,10 +98,12 @@ fn parse_batch(
     Ok((charge_entries(elements.len())?, elements.iter().map(|element| parse_element(element)).collect()))
 }
 
-/// Also returns the transactions for the pool. None follows one that was refused for a transient reason.
+/// Also returns the transactions for the pool. None follows one that was refused for a transient reason, and with
+/// `is_strict` none follows any that a block may still hold.
 fn find_candidates(
     api: &ApiState,
     transactions: Vec<Result<Transaction>>,
+    is_strict: bool,
 ) -> (Vec<Result<Candidate>>, Vec<Submission>) {
     let mut ids = Transaction::compute_ids(transactions.iter().flatten()).into_iter();
     let (progress, mut submissions) = (api.ledger.get_progress(), Vec::with_capacity(transactions.len()));
@@ -113,6 +115,9 @@ fn find_candidates(
         let standing = Standing::find(&api.ledger, &progress, &id, expires_at_ms).inspect_err(|error| {
             if refusal.is_none() && error.get_code().is_transient() {
                 refusal = Some(error.clone());
+            } else if refusal.is_none() && is_strict && error.get_code() != ErrorCode::Expired {
+                refusal =
+                    Some(ErrorCode::Syncing.with_message("an earlier transaction of the batch was rejected"));
             }
         })?;
         if standing.needs_pool() {
@@ -190,7 +195,7 @@ pub(super) async fn submit_batch(
     let charge_entries = |count| api.uploads.charge_submission(body.clone(), client, count, via.len());
     // Until the response is built, `request_body` accounts for `candidates`.
     let (request_body, transactions) = parse_batch(&api, &headers, &body, charge_entries)?;
-    let (mut candidates, submissions) = find_candidates(&api, transactions);
+    let (mut candidates, submissions) = find_candidates(&api, transactions, is_strict_batch(&via));
     let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
     let (deadline, mut submitted_length) = (Instant::now() + Duration::from_millis(timeout_ms), 0);
     if !submissions.is_empty() {

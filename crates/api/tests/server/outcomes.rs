@@ -91,6 +91,29 @@ async fn refused_copy_shares_the_outcome_of_a_waiting_original_whose_client_has_
 }
 
 #[tokio::test]
+async fn refused_copy_of_another_clients_accepted_transaction_is_unknown() {
+    let (validator, transaction) = (start_without_replies(), &build_transactions(1, 8)[0]);
+    let original = validator.spawn_request(set_client(build_submission("", transaction), 1));
+    let original_command = take_command(&validator).await;
+    let copy = validator.spawn_request(set_client(build_submission("", transaction), 2));
+    send_outcomes(take_command(&validator).await, &[Outcome::Refused(Refusal::Overloaded)]);
+    send_outcomes(original_command, &[Outcome::Accepted]);
+    assert_eq!(original.await.unwrap().status, 202);
+    copy.await.unwrap().assert_error(504, "timeout");
+}
+
+#[tokio::test]
+async fn strict_batch_ends_at_an_expiry_that_is_too_distant() {
+    let (validator, now_ms) = (Validator::start(), get_time_ms());
+    let transactions =
+        [build_transaction("distant", now_ms + 600_000), build_transaction("new", now_ms + 60_000)];
+    let mut request = build_submission("/batch", &transactions);
+    request.headers_mut().insert("tiercert-via", "1,strict".parse().unwrap());
+    assert_eq!(parse_results(&validator.send(request).await), ["invalid_request", "syncing"]);
+    assert_eq!(validator.protocol.lock().submitted_ids, []);
+}
+
+#[tokio::test]
 async fn wait_outlasts_an_unknown_outcome_and_its_refusal_shows_the_submission() {
     let (mut validator, transactions) = (start_without_replies(), build_transactions(3, 8));
     let mut requests = Vec::new();

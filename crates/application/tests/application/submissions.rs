@@ -3,12 +3,12 @@
 use std::{sync::mpsc, thread, time::Duration};
 
 use tiercert_application::{
-    CheckError, RequestError, SubmissionResult,
+    CheckError, Origin, RequestError, STRICT_TOKEN, SubmissionResult,
     testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, PoolRequest, TestNode, create_transaction, run_future},
 };
 use tiercert_types::{
     Outcome::{self, Accepted, Refused, Unknown},
-    Refusal, Transaction,
+    Refusal, Submission, Transaction,
 };
 use tokio::sync::oneshot::{Receiver, Sender};
 
@@ -169,6 +169,57 @@ fn transactions_with_too_much_gas_and_one_nonce_delay_a_request_by_two_blocks() 
         store_block(&node, &[]);
     }
     assert_eq!(wait_for_results(request)[5], Ok(Accepted));
+}
+
+#[test]
+fn successor_of_any_number_of_transactions_with_too_much_gas_is_not_accepted() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
+    let (node, mock) = start_node_with(genesis, |_, _| {});
+    mock.process.lock().expensive_payloads = vec!["0"];
+    let copies =
+        (0..20).map(|offset| Transaction { expires_at_ms: u64::MAX - offset, ..create_transaction("0") });
+    let request =
+        node.start_request(0, &Vec::from_iter(copies.chain(["1", "free"].map(create_transaction))), 0);
+    for _ in 0..2 {
+        mock.wait_for_call("New free");
+        mock.take_calls();
+        store_block(&node, &[]);
+    }
+    let results = wait_for_results(request);
+    assert!(matches!(results[20..], [Err(CheckError::Rejected { .. }), Ok(Accepted)]), "{results:?}");
+    // The rejections of the others were for a nonce that no transaction has used.
+    assert_eq!(results[2..20], [OVERLOADED; 18]);
+}
+
+#[test]
+fn successor_in_a_later_request_is_checked_without_the_transaction_with_too_much_gas() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
+    let (node, mock) = start_node_with(genesis, |_, _| {});
+    mock.process.lock().expensive_payloads = vec!["0"];
+    assert!(wait_for_results(start_request(&node, 0, &["0"]))[0].is_err());
+    let request = start_request(&node, 0, &["1"]);
+    mock.wait_for_call("New 1");
+    store_block(&node, &[]);
+    assert!(matches!(wait_for_results(request)[..], [Err(CheckError::Rejected { .. })]));
+}
+
+#[test]
+fn strict_batch_ends_at_a_rejection_and_at_too_much_gas() {
+    let genesis = r#"{"chain_id": "test", "consensus_params": {"block": {"max_gas": "100"}}}"#;
+    for payload in ["invalid", "free expensive"] {
+        let (node, mock) = start_node_with(genesis, |_, _| {});
+        mock.process.lock().expensive_payloads = vec!["free expensive"];
+        let submissions = ["0", payload, "free"].map(create_transaction).map(|transaction| Submission {
+            id: transaction.compute_id(),
+            transaction,
+            gas_wanted: 0,
+        });
+        let origin = Origin { via: STRICT_TOKEN.into(), ..Origin::default() };
+        let results = wait_for_results(node.application.submit_transactions(submissions.into(), origin, 0));
+        let is_expected =
+            matches!(results[..], [Ok(Accepted), Err(_), Err(CheckError::Request(RequestError::NotReady))]);
+        assert!(is_expected, "{results:?}");
+    }
 }
 
 #[test]

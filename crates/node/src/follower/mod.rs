@@ -20,6 +20,7 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 use tiercert_api::{Command, Outcome};
+use tiercert_application::is_strict_batch;
 use tiercert_client::Failure;
 use tiercert_protocol::{
     DrainStatus, Entry, ProcessState, Start,
@@ -427,6 +428,7 @@ impl Driver<'_> {
                 let reply = forwarding::Reply {
                     sender: reply,
                     submission_count: submissions.len(),
+                    is_strict: is_strict_batch(&via),
                     _request_body: request_body,
                 };
                 forwarder.submit_transactions(submissions, (client, &via), reply, context);

@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
+use tiercert_application::STRICT_TOKEN;
 use tiercert_client::{Endpoints, Failure};
 use tiercert_network::Priority;
 use tiercert_protocol::follower::gateway::{Answer, Packet, Request};
@@ -154,9 +155,11 @@ impl GatewayServer {
                 // All clients of one peer count as one, or a faulty peer could claim any part of the capacity.
                 let client =
                     ClientId(u64::from_be_bytes(*peer.0.0.first_chunk().expect("a key has 32 bytes")));
+                // A request has no header, and its sender may have accepted the transactions.
+                let origin = (client.into(), STRICT_TOKEN);
                 let results = self
                     .own_api
-                    .forward_batch(0, &self.chain_id, &transactions, (client.into(), ""), REQUEST_TIMEOUT)
+                    .forward_batch(0, &self.chain_id, &transactions, origin, REQUEST_TIMEOUT)
                     .await?;
                 Answer::Refusals(results.into_iter().map(|result| result.err().map(get_code)).collect())
             }

@@ -9,7 +9,7 @@ pub enum Answer {
     Accepted,
     /// The upstream may hold it.
     Unknown,
-    /// It was refused for its own content, which the upstream may lie about. Later ones are not affected.
+    /// It was refused for its own content, which the upstream may lie about. A strict batch ends there.
     Rejected,
     /// It and the later ones were refused for lack of capacity.
     Overloaded,

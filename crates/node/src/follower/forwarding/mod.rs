@@ -295,7 +295,7 @@ impl Forwarder {
                     key,
                     upstream,
                     transactions,
-                    via: stream.route.format_header(own_id, stream.is_resending),
+                    via: stream.route.format_header(own_id, stream.is_strict),
                 })
             });
             if batch.is_some() {

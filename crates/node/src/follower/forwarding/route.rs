@@ -1,6 +1,6 @@
 //! The followers through which a submission has passed, as the header `tiercert-via` lists them.
 
-use tiercert_application::{RESEND_TOKEN, is_resend};
+use tiercert_application::STRICT_TOKEN;
 
 /// A follower refuses a submission that has passed this many others.
 const MAX_HOP_COUNT: usize = 8;
@@ -10,7 +10,6 @@ const MAX_HOP_COUNT: usize = 8;
 pub struct Route {
     /// The random ids of the followers' processes, the client's own follower first.
     ids: Vec<u64>,
-    is_resend: bool,
 }
 
 impl Route {
@@ -18,8 +17,7 @@ impl Route {
     pub fn parse_header(header: &[u8], own_id: u64) -> Option<Self> {
         let parse_id = |text: &[u8]| u64::from_str_radix(str::from_utf8(text.trim_ascii()).ok()?, 16).ok();
         let ids = Vec::from_iter(header.split(|&byte| byte == b',').filter_map(parse_id).take(MAX_HOP_COUNT));
-        (ids.len() < MAX_HOP_COUNT && !ids.contains(&own_id))
-            .then(|| Self { ids, is_resend: is_resend(header) })
+        (ids.len() < MAX_HOP_COUNT && !ids.contains(&own_id)).then_some(Self { ids })
     }
 
     pub fn get_hop_count(&self) -> usize {
@@ -27,8 +25,8 @@ impl Route {
     }
 
     /// Returns the header that the follower `own_id` sends.
-    pub fn format_header(&self, own_id: u64, is_resend: bool) -> String {
+    pub fn format_header(&self, own_id: u64, is_strict: bool) -> String {
         let ids = self.ids.iter().chain([&own_id]).map(|id| format!("{id:x}"));
-        Vec::from_iter(ids.chain((is_resend || self.is_resend).then(|| RESEND_TOKEN.into()))).join(",")
+        Vec::from_iter(ids.chain(is_strict.then(|| STRICT_TOKEN.into()))).join(",")
     }
 }

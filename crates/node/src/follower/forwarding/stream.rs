@@ -1,7 +1,10 @@
 //! One client's pending transactions, and their way to one upstream at a time.
 //!
-//! Invariant: an upstream gets a transaction only after it has answered for all earlier ones, or together with them. So
-//! each upstream holds a prefix, and any merge of prefixes keeps the order.
+//! Invariant: an upstream passes a transaction on only after each earlier one that a client is told to be accepted.
+//!
+//! A batch starts at the first entry that its upstream lacks, and is *strict*: the upstream ends it at a rejection. So each
+//! upstream holds a prefix, also if its answer is lost, and any merge of prefixes keeps the order. The only way past an
+//! entry is to *skip* it, after which no waiting request reports it as accepted. An accepted entry is never skipped.
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -29,11 +32,8 @@ const ROUND_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY_COUNT: usize = 8;
 /// A validator that restarts loses its pool, and refuses submissions for longer than this.
 const MIN_RESTART_DURATION: Duration = Duration::from_millis(250);
-/// An upstream may lie, so up to this many are asked for a transaction that they reject.
-const MAX_REJECTION_COUNT: usize = 3;
-/// An accepted transaction that upstreams reject holds back the later ones for this many blocks, unless it is evicted. It
-/// may depend on one that another stream is about to resend.
-const MAX_REJECTED_BLOCK_COUNT: u64 = 6;
+/// An upstream may lie, so a rejection counts only from this attempt on, or once every upstream has had one.
+const MAX_ATTEMPT_COUNT: usize = 3;
 /// The memory of an entry beyond its encoding, and that of an empty stream.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 const STREAM_OVERHEAD_BYTES: usize = 1024;
@@ -69,25 +69,46 @@ pub struct Slot {
     waiter_count: usize,
     inserted_at_height: Height,
     is_evicted: bool,
-    /// Since when upstreams have rejected it.
-    rejected_at_height: Option<Height>,
+    /// The failed batches that it was in, since a request last listed it.
+    attempt_count: usize,
+    /// It came in a strict batch, whose sender resends it until it is accepted.
+    is_strict: bool,
+}
+
+impl Slot {
+    /// Whether a rejection removes it from the stream.
+    fn is_last_attempt(&self, context: Context) -> bool {
+        self.delivery != Delivery::Accepted
+            && self.attempt_count >= MAX_ATTEMPT_COUNT.min(context.upstream_count)
+    }
+
+    /// Whether it may be in a batch that continues after a rejection. If another upstream has it, its block could
+    /// otherwise end its request while that batch is open.
+    fn is_skippable(&self, context: Context) -> bool {
+        self.is_last_attempt(context)
+            && !self.is_strict
+            && (self.delivery == Delivery::Unsent || self.waiter_count == 0)
+    }
 }
 
 /// The reply to one command, of which the stream has taken a prefix.
 pub struct Reply {
     pub sender: oneshot::Sender<Outcomes>,
     pub submission_count: usize,
+    /// Whether a rejection ends the request.
+    pub is_strict: bool,
     /// Its part of `max_request_bytes` accounts for a request whose transactions were all in the stream before.
     pub _request_body: Bytes,
 }
 
 struct Request {
-    /// An entry that has left the stream meanwhile is final.
+    /// An entry that has left the stream meanwhile is final, unless it is skipped.
     entry_ids: Vec<EntryId>,
+    /// The skipped ones of `entry_ids`. No value is [`Delivery::Accepted`].
+    skipped: HashMap<EntryId, Delivery>,
     reply: Reply,
     arrived_at: Instant,
     failed_upstreams: BTreeSet<usize>,
-    rejection_count: usize,
 }
 
 pub struct Stream {
@@ -104,7 +125,7 @@ pub struct Stream {
     /// The entries of the batch that awaits its answer.
     open_batch: Vec<EntryId>,
     /// Whether that batch asks the upstream to end it at a rejection.
-    pub is_resending: bool,
+    pub is_strict: bool,
     /// Where the stream starts again after that answer.
     next_upstream: Option<usize>,
     started_at_height: Height,
@@ -131,7 +152,7 @@ impl Stream {
             answered_id: 0,
             answered_at: context.now,
             open_batch: Vec::new(),
-            is_resending: false,
+            is_strict: false,
             next_upstream: None,
             started_at_height: context.height,
             retry_at: None,
@@ -174,7 +195,10 @@ impl Stream {
         self.slots.get_mut(index)
     }
 
-    fn get_delivery(&mut self, entry_id: EntryId) -> Delivery {
+    fn get_delivery(&mut self, request: &Request, entry_id: EntryId) -> Delivery {
+        if let Some(&delivery) = request.skipped.get(&entry_id) {
+            return delivery;
+        }
         let is_open = self.open_batch.binary_search(&entry_id).is_ok();
         let delivery = self.find_slot(entry_id).map_or(Delivery::Accepted, |slot| slot.delivery);
         if is_open { delivery.max(Delivery::Unknown) } else { delivery }
@@ -192,7 +216,8 @@ impl Stream {
             waiter_count: 0,
             inserted_at_height,
             is_evicted: false,
-            rejected_at_height: None,
+            attempt_count: 0,
+            is_strict: false,
         });
     }
 
@@ -202,12 +227,13 @@ impl Stream {
         for &entry_id in &entry_ids {
             let slot = self.find_slot(entry_id).expect("the entries of a new request are in the stream");
             (slot.waiter_count, slot.is_evicted) = (slot.waiter_count + 1, false);
+            (slot.attempt_count, slot.is_strict) = (0, slot.is_strict || reply.is_strict);
             if slot.delivery != Delivery::Accepted {
                 (is_accepted, self.answered_id) = (false, self.answered_id.min(entry_id - 1));
             }
         }
         let (arrived_at, failed_upstreams) = (context.now, BTreeSet::new());
-        let request = Request { entry_ids, reply, arrived_at, failed_upstreams, rejection_count: 0 };
+        let request = Request { entry_ids, skipped: HashMap::new(), reply, arrived_at, failed_upstreams };
         if is_accepted {
             self.send_reply(request, Refusal::Overloaded);
         } else {
@@ -217,17 +243,25 @@ impl Stream {
     }
 
     /// Only the unsent entries after the last one that may have left are refused. The stream keeps the others.
-    fn send_reply(&mut self, Request { entry_ids, reply, .. }: Request, refusal: Refusal) {
+    fn send_reply(&mut self, request: Request, refusal: Refusal) {
         let last_kept =
-            entry_ids.iter().rposition(|&entry_id| self.get_delivery(entry_id) != Delivery::Unsent);
+            request.entry_ids.iter().rposition(|&id| self.get_delivery(&request, id) != Delivery::Unsent);
+        let Request { entry_ids, skipped, reply, .. } = request;
         let convert_entry = |(index, entry_id)| {
-            let Some(slot) = self.find_slot(entry_id) else { return Outcome::Accepted };
-            slot.waiter_count -= 1;
-            if Some(index) > last_kept {
-                return Outcome::Refused(refusal);
+            let (is_kept, is_skipped) = (Some(index) <= last_kept, skipped.contains_key(&entry_id));
+            let delivery = self.find_slot(entry_id).map_or(Delivery::Accepted, |slot| {
+                slot.waiter_count -= 1;
+                if is_kept {
+                    slot.delivery = slot.delivery.max(Delivery::Unknown);
+                }
+                slot.delivery
+            });
+            match is_kept {
+                true if delivery == Delivery::Accepted && !is_skipped => Outcome::Accepted,
+                true => Outcome::Unknown,
+                false if is_skipped && reply.is_strict => Outcome::Refused(Refusal::Rejected),
+                false => Outcome::Refused(refusal),
             }
-            slot.delivery = slot.delivery.max(Delivery::Unknown);
-            if slot.delivery == Delivery::Accepted { Outcome::Accepted } else { Outcome::Unknown }
         };
         let mut outcomes = Vec::from_iter(entry_ids.into_iter().enumerate().map(convert_entry));
         outcomes.resize(reply.submission_count, Outcome::Refused(Refusal::Overloaded));
@@ -235,20 +269,27 @@ impl Stream {
         let _ = reply.sender.send(outcomes);
     }
 
-    /// Replies to the requests that are accepted, and to those for which `is_ended` holds.
+    /// Replies to the requests that need no further batch, and to those for which `is_ended` holds.
     fn end_requests(&mut self, refusal: Refusal, mut is_ended: impl FnMut(&mut Request) -> bool) {
         let mut has_refusals = false;
         for mut request in std::mem::take(&mut self.requests) {
-            let is_accepted = request.entry_ids.iter().all(|&id| self.get_delivery(id) == Delivery::Accepted);
-            if is_accepted || is_ended(&mut request) {
-                has_refusals |= !is_accepted;
+            let has_skipped = !request.skipped.is_empty();
+            let is_decided = request.entry_ids.iter().all(|&id| {
+                request.skipped.contains_key(&id) || self.get_delivery(&request, id) == Delivery::Accepted
+            });
+            if is_decided || (has_skipped && request.reply.is_strict) || is_ended(&mut request) {
+                has_refusals |= has_skipped || !is_decided;
                 self.send_reply(request, refusal);
             } else {
                 self.requests.push_back(request);
             }
         }
         if has_refusals {
-            self.remove_slots(|slot| slot.delivery == Delivery::Unsent && slot.waiter_count == 0);
+            // ORDER: the sender of a strict entry may have accepted it, so it must not stay to be skipped.
+            self.remove_slots(|slot| {
+                let min_delivery = if slot.is_strict { Delivery::Accepted } else { Delivery::Unknown };
+                slot.delivery < min_delivery && slot.waiter_count == 0
+            });
         }
     }
 
@@ -311,54 +352,64 @@ impl Stream {
         let first_index = self.slots.partition_point(|slot| slot.entry_id <= self.answered_id);
         // A message to a peer's gateway is limited by the size of a block.
         let (max_bytes, mut byte_count) = (MAX_BATCH_BYTES.min(context.max_block_bytes), 0);
+        // Otherwise each further rejection would cost a round trip.
+        let is_strict = !self.slots.get(first_index)?.is_skippable(context);
         let slots = self.slots.range(first_index..).take(MAX_BATCH_LENGTH).take_while(|slot| {
             let is_first = byte_count == 0;
             byte_count += slot.entry.transaction.get_encoded_size();
-            is_first || byte_count <= max_bytes
+            (is_first || byte_count <= max_bytes) && (is_strict || slot.is_skippable(context))
         });
         let transactions: Vec<_>;
         (self.open_batch, transactions) =
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
-        let slots = self.slots.range(first_index..).take(transactions.len());
-        let is_abandoned = |slot: &Slot| {
-            slot.rejected_at_height.is_some_and(|height| {
-                slot.delivery != Delivery::Accepted || height + MAX_REJECTED_BLOCK_COUNT <= context.height
-            })
-        };
-        self.is_resending =
-            slots.clone().any(|slot| slot.delivery == Delivery::Accepted) && !slots.clone().any(is_abandoned);
-        (!transactions.is_empty()).then_some((self.upstream, transactions))
+        self.is_strict = is_strict;
+        Some((self.upstream, transactions))
+    }
+
+    /// Updates the entries of a batch, and skips those that a later one may have overtaken or that upstreams keep rejecting.
+    fn record_answers(&mut self, entry_ids: &[EntryId], answers: &[Answer], context: Context) {
+        let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);
+        let last_passed =
+            answers.iter().rposition(|answer| matches!(answer, Answer::Accepted | Answer::Unknown));
+        // An upstream of release 0.5.0 continues every batch after a rejection.
+        let last_overtaking = if self.is_strict { last_accepted } else { last_passed };
+        let (mut skipped, mut removed_ids) = (HashMap::new(), BTreeSet::new());
+        for (index, (&entry_id, &answer)) in entry_ids.iter().zip(answers).enumerate() {
+            let Some(slot) = self.find_slot(entry_id) else { continue };
+            let is_overtaken = match answer {
+                Answer::Rejected => Some(index) < last_passed,
+                _ => Some(index) < last_overtaking,
+            };
+            slot.delivery = slot.delivery.max(match answer {
+                Answer::Accepted => Delivery::Accepted,
+                _ if is_overtaken || answer == Answer::Unknown => Delivery::Unknown,
+                _ => Delivery::Unsent,
+            });
+            slot.attempt_count += usize::from(answer != Answer::Overloaded);
+            let is_removed = answer == Answer::Rejected && slot.is_last_attempt(context);
+            if is_removed || (is_overtaken && slot.delivery != Delivery::Accepted) {
+                skipped.insert(entry_id, slot.delivery);
+                removed_ids.extend(is_removed.then_some(entry_id));
+            }
+        }
+        if !skipped.is_empty() {
+            for request in &mut self.requests {
+                let own = request.entry_ids.iter().filter_map(|id| skipped.get_key_value(id));
+                request.skipped.extend(own);
+            }
+            self.remove_slots(|slot| removed_ids.contains(&slot.entry_id));
+        }
     }
 
     pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
-        // Its index, and whether it is accepted.
-        let mut first_rejected = None;
-        for (index, (&entry_id, &answer)) in entry_ids.iter().zip(answers).enumerate() {
-            let delivery = match answer {
-                Answer::Accepted => Delivery::Accepted,
-                Answer::Unknown => Delivery::Unknown,
-                Answer::Rejected | Answer::Overloaded | Answer::Unavailable => Delivery::Unsent,
-            };
-            let Some(slot) = self.find_slot(entry_id) else { continue };
-            slot.delivery = slot.delivery.max(delivery);
-            if answer == Answer::Accepted {
-                slot.rejected_at_height = None;
-            } else if answer == Answer::Rejected {
-                slot.rejected_at_height.get_or_insert(context.height);
-                first_rejected.get_or_insert((index, slot.delivery == Delivery::Accepted));
-            }
-        }
+        self.record_answers(&entry_ids, answers, context);
         // The upstream has passed an unknown entry on if it has accepted a later one.
         let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);
-        let gap = answers.iter().enumerate().find(|&(index, answer)| match answer {
+        let gap = answers.iter().copied().enumerate().find(|&(index, answer)| match answer {
             Answer::Accepted => false,
-            // ORDER: the upstream lacks a transaction whose client was told that it is accepted, or has ended the batch.
-            Answer::Rejected => first_rejected.is_some_and(|(first_index, is_accepted)| {
-                let has_ended = answers.get(index + 1) == Some(&Answer::Unavailable);
-                self.is_resending && index == first_index && (is_accepted || has_ended)
-            }),
+            Answer::Rejected => self.find_slot(entry_ids[index]).is_some(),
             Answer::Unknown => Some(index) > last_accepted,
             Answer::Overloaded | Answer::Unavailable => true,
         });
@@ -372,10 +423,13 @@ impl Stream {
                 self.retry_at = Some(context.now + OVERLOAD_DELAY);
                 false
             }
-            // The next batch has the same entries, and does not end at a rejection.
-            Some((index, Answer::Rejected)) if first_rejected == Some((index, false)) => false,
-            Some((_, Answer::Rejected)) => {
-                self.retry_at = Some(context.now + ROUND_DELAY);
+            // The upstream has ended the batch at an entry that has left the stream.
+            Some((index @ 1.., Answer::Unavailable)) if answers[index - 1] == Answer::Rejected => false,
+            Some((index, Answer::Rejected)) => {
+                // ORDER: an accepted entry holds back the later ones until it is final, expired or evicted.
+                if self.find_slot(entry_ids[index]).is_some_and(|slot| slot.delivery == Delivery::Accepted) {
+                    self.retry_at = Some(context.now + ROUND_DELAY);
+                }
                 true
             }
             Some(_) => {
@@ -385,35 +439,22 @@ impl Stream {
                 });
                 true
             }
-            None => self.count_rejections(context),
+            None => false,
         };
-        self.failure_count = if has_failed { self.failure_count + 1 } else { 0 };
-        if has_failed && self.requests.is_empty() && self.failure_count.is_multiple_of(context.upstream_count)
-        {
-            let round_count = MAX_DELAY_COUNT.min(self.failure_count / context.upstream_count);
-            self.retry_at = Some(context.now + ROUND_DELAY * round_count as u32);
+        self.end_requests(Refusal::NoUpstream, |_| false);
+        if has_failed {
+            self.failure_count += 1;
+            if self.requests.is_empty() && self.failure_count.is_multiple_of(context.upstream_count) {
+                let round_count = MAX_DELAY_COUNT.min(self.failure_count / context.upstream_count);
+                self.retry_at = Some(context.now + ROUND_DELAY * round_count as u32);
+            }
+        } else if !matches!(gap, Some((_, Answer::Unavailable))) {
+            self.failure_count = 0;
         }
         let next_upstream = self.next_upstream.take().filter(|&next| !has_failed || next != upstream);
         if let Some(next) = next_upstream.or(has_failed.then_some(upstream + 1)) {
             self.restart(next, context);
         }
-    }
-
-    /// Returns whether the upstream has answered for all of a request without accepting it, and another one is to be asked.
-    fn count_rejections(&mut self, context: Context) -> bool {
-        let (answered_id, upstream, mut needs_failover) = (self.answered_id, self.upstream, false);
-        self.end_requests(Refusal::NoUpstream, |request| {
-            if request.entry_ids.iter().any(|&entry_id| entry_id > answered_id) {
-                return false;
-            }
-            request.failed_upstreams.insert(upstream);
-            request.rejection_count += 1;
-            let is_ended = request.failed_upstreams.len() >= context.upstream_count
-                || request.rejection_count >= MAX_REJECTION_COUNT;
-            needs_failover |= !is_ended;
-            is_ended
-        });
-        needs_failover
     }
 
     /// Removes what is final, evicted, or too old for a block after `slot_time_ms`. An upstream may accept a transaction and

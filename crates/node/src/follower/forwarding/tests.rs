@@ -1,7 +1,10 @@
+mod rejections;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use tiercert_api::Outcomes;
+use tiercert_application::is_strict_batch;
 use tokio::sync::oneshot;
 
 use super::{
@@ -55,7 +58,8 @@ impl Fixture {
             Submission { id: transaction.compute_id(), transaction, gas_wanted: 0 }
         }));
         let (sender, receiver) = oneshot::channel();
-        let reply = Reply { sender, submission_count: submissions.len(), _request_body: Bytes::new() };
+        let (submission_count, is_strict) = (submissions.len(), is_strict_batch(via.as_bytes()));
+        let reply = Reply { sender, submission_count, is_strict, _request_body: Bytes::new() };
         self.forwarder.submit_transactions(submissions, (client, via.as_bytes()), reply, self.context);
         receiver
     }
@@ -155,18 +159,6 @@ fn refused_transaction_leaves_the_pool() {
 }
 
 #[test]
-fn rejected_transaction_is_refused_only_if_no_later_one_was_passed_on() {
-    let mut fixture = Fixture::new(10, 0..0);
-    let mut reply = fixture.submit(0..3);
-    (0..3).for_each(|upstream| fixture.answer_batch(upstream, &[0, 1, 2], &[Rejected, Accepted, Rejected]));
-    assert_eq!(reply.try_recv().unwrap(), [Outcome::Unknown, Outcome::Accepted, NO_UPSTREAM]);
-    fixture.expect_no_batch();
-    let mut reply = fixture.submit(0..1);
-    fixture.answer_batch(2, &[0, 1], &[Accepted; 2]);
-    assert_eq!(reply.try_recv().unwrap(), [Outcome::Accepted]);
-}
-
-#[test]
 fn timeout_refuses_only_the_requests_behind_the_open_batch() {
     let mut fixture = Fixture::new(1, 0..0);
     let mut first_reply = fixture.submit(0..1);
@@ -226,7 +218,7 @@ fn transactions_of_the_validator_precede_those_of_the_follower_on_every_route() 
     fixture.submit(2..3);
     fixture.submit_from(CLIENT, "b", 3..4);
     assert_eq!(fixture.expect_batch(0, &[0, 1, 2]).key.client, CLIENT);
-    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a,resend");
+    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a,strict");
 }
 
 #[test]
@@ -252,7 +244,7 @@ fn submission_that_returns_or_has_passed_8_followers_is_refused() {
         assert_eq!(fixture.submit_from(CLIENT, via, 0..1).try_recv().unwrap(), [NO_UPSTREAM]);
     }
     fixture.submit_from(CLIENT, "1,2,3,4,5,6,7", 0..1);
-    assert_eq!(fixture.expect_batch(0, &[0]).via, "1,2,3,4,5,6,7,a");
+    assert_eq!(fixture.expect_batch(0, &[0]).via, "1,2,3,4,5,6,7,a,strict");
 }
 
 #[test]
@@ -302,35 +294,4 @@ fn inherited_transactions_are_in_the_stream_of_each_client_that_sent_them() {
     fixture.forwarder = Forwarder::new(OWN_ID, pool, fixture.context);
     fixture.expect_batch(0, &[0, 1, 2]);
     fixture.expect_batch(0, &[0, 1, 2]);
-}
-
-#[test]
-fn rejected_resend_holds_back_the_later_entries_for_six_blocks() {
-    let mut fixture = Fixture::new(2, 0..2);
-    for (upstream, height, is_resend) in [(0, 1, true), (1, 6, true), (0, 7, false)] {
-        (fixture.context.height, fixture.context.now) =
-            (Height(height), fixture.context.now + Duration::from_secs(1));
-        fixture.forwarder.poll_timers(fixture.context);
-        let batch = fixture.expect_batch(upstream, &[0, 1]);
-        assert_eq!(batch.via.ends_with(",resend"), is_resend);
-        let answers = [Rejected, if is_resend { Unavailable } else { Accepted }];
-        fixture.forwarder.finish_batch(batch.key, &answers, fixture.context);
-    }
-    assert!(fixture.forwarder.start_batch(CONNECTION_LIMIT, fixture.context).is_none());
-}
-
-#[test]
-fn rejected_entry_that_was_never_accepted_does_not_hold_back_a_resend() {
-    let mut fixture = Fixture::new(1, 0..0);
-    let _reply = fixture.submit(0..2);
-    let batch = fixture.expect_batch(0, &[0, 1]);
-    fixture.forwarder.finish_batch(batch.key, &[Rejected, Accepted], fixture.context);
-    fixture.forwarder.restart_streams(fixture.context);
-    assert_eq!(fixture.expect_batch(0, &[0, 1]).via, "a");
-
-    let mut fixture = Fixture::new(2, 0..1);
-    let _reply = fixture.submit(1..3);
-    let batch = fixture.expect_batch(0, &[0, 1, 2]);
-    fixture.forwarder.finish_batch(batch.key, &[Accepted, Rejected, Unavailable], fixture.context);
-    assert_eq!(fixture.expect_batch(0, &[1, 2]).via, "a");
 }
