@@ -45,7 +45,7 @@ The rest is the passes over the protocol's parts, in which no function has 0.6%.
 | **The ids of the last 16 blocks stay in memory,** up to 4.7 MB. A resent transaction or a late wait needs a proof after its block has left memory, and that read and hashed 3.3 MB in fresh pages | The thread `proof reads` fell from 1.1% to 0.05% side by side, and had no sample in a further run. It is the last row above, and grew with a host's lag |
 | **A write has 63 KiB.** 64 KiB and four TLS records exceed one socket buffer, so each write sent a second of about 100 bytes | In a loop over a loopback connection, 230, 235 and 235 µs for a MiB instead of 328, 311 and 334. At MTU 1,500, 217, 212 and 234 instead of 359, 335 and 339. That is 0.3 ms for a block, and was within the noise of a cluster |
 | A stored block is decoded without a copy, and served with one instead of two | Not measured |
-| A body shares a batch of which it takes half, while it retains at most a quarter more than its length. The limit was 90% of each batch | Not measured. A batch that a body copies is also [written twice](batches-written-ahead.md) |
+| A body shares a batch of which it takes half, while it retains at most a ninth more than its length, as with the earlier limit of 90% of each batch. A quarter was undone, since no measurement justified its memory | Not measured. A batch that a body copies is also [written twice](batches-written-ahead.md) |
 | [Batches are written ahead](batches-written-ahead.md) | It costs 2% |
 
 ## On the 24 machines

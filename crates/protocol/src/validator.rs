@@ -227,7 +227,7 @@ impl Validator {
             }
             Input::Application(report) => {
                 self.executions.set_report(report, &self.context);
-                self.transactions.max_work = self.executions.get_max_work();
+                self.transactions.limits = self.executions.get_work_limits(&self.context);
             }
             Input::Evict(id) => self.transactions.evict_transaction(&id),
             Input::Ceremony(update) if update.filter.get_epoch() == self.config.epoch => {

@@ -124,7 +124,7 @@ fn encode_body<'a>(transactions: impl Iterator<Item = &'a Transaction> + Clone) 
 
 /// The unused parts of the buffers that a body shares have at most this fraction of its length, which therefore also bounds the
 /// memory that it retains.
-const UNUSED_BYTES_DIVISOR: usize = 4;
+const UNUSED_BYTES_DIVISOR: usize = 9;
 
 /// Concatenates `runs` and `system_data`.
 fn join_runs(runs: &[EntryRun], system_data: &[u8]) -> BlockBody {
@@ -466,7 +466,7 @@ mod tests {
             (0..100).map(|expires_at_ms| Transaction { payload: vec![7; 88].into(), expires_at_ms }),
         );
         let encoded = Block::encode_transactions(&transactions);
-        for (prefix_length, end, is_shared) in [(0, 81, true), (0, 80, false), (5000, 100, false)] {
+        for (prefix_length, end, is_shared) in [(0, 91, true), (0, 90, false), (5000, 100, false)] {
             let buffer = Bytes::from([&vec![0; prefix_length], &encoded[..]].concat());
             let list = EntryList::decode_from(buffer.clone(), prefix_length);
             let runs = [0..40, 41..end].map(|range| list.get_run(range).unwrap());

@@ -66,7 +66,7 @@ pub fn seal_block(
             selected = transactions.lanes.select_transactions(
                 &parent.block,
                 config.slots.get_time_ms(slot),
-                (max_bytes - reserved_bytes, transactions.max_work),
+                (max_bytes - reserved_bytes, transactions.limits.proposed),
                 chain,
                 context,
             );

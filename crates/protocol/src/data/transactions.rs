@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     chain::Chain,
-    execution::Work,
+    execution::{Work, WorkLimits},
     interface::{Admission, Ticket},
     keys::{Signer, Verifier},
     overlay::{context::Context, outbox::Outbox},
@@ -23,7 +23,7 @@ const LIFETIME_PERCENT: u64 = 150;
 pub struct Transactions {
     pub lanes: Lanes,
     /// What the application allows for one block.
-    pub max_work: Work,
+    pub limits: WorkLimits,
     pub pool: Pool,
     queue: AdmissionQueue,
 }
@@ -31,12 +31,12 @@ pub struct Transactions {
 impl Transactions {
     pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
         let (lanes, (pool, queue)) = (Lanes::new(signer, verifier, context), Default::default());
-        Self { lanes, max_work: Work::UNLIMITED, pool, queue }
+        Self { lanes, limits: WorkLimits::UNLIMITED, pool, queue }
     }
 
     /// The pool moves with the [`ProcessState`](crate::ProcessState).
     pub fn continue_from(&mut self, previous: Self) {
-        (self.max_work, self.queue) = (previous.max_work, previous.queue);
+        (self.limits, self.queue) = (previous.limits, previous.queue);
         self.lanes.continue_from(previous.lanes);
     }
 
@@ -58,16 +58,17 @@ impl Transactions {
     /// Fails while the full certificates or the application are behind. A lane exceeds its part of the work only
     /// after the limit has fallen, or if its source does not pace it.
     fn check_backlogs(&self, client: ClientId, chain: &Chain, context: &Context) -> Result<(), Refusal> {
+        let max_work = self.limits.expected;
         let has_room = |backlog: Work| {
             // The parts of all entry validators are one block together, so light clients leave each other room.
             let entry_count = context.config.topology.validator_count as u64;
             let share = Work {
-                transaction_count: self.max_work.transaction_count / entry_count,
-                gas: self.max_work.gas / entry_count,
+                transaction_count: max_work.transaction_count / entry_count,
+                gas: max_work.gas / entry_count,
             };
-            backlog.has_room(self.max_work, self.pool.has_little_work(client, share))
+            backlog.has_room(max_work, self.pool.has_little_work(client, share))
         };
-        let has_execution_room = self.max_work == Work::UNLIMITED || has_room(self.lanes.sum_open_work());
+        let has_execution_room = max_work == Work::UNLIMITED || has_room(self.lanes.sum_open_work());
         if has_execution_room && !chain.get_windows().is_backlog_full() {
             Ok(())
         } else {
@@ -88,7 +89,7 @@ impl Transactions {
         let slot_time_ms = self.lanes.backlog.predict_slot_time_ms(
             &self.pool,
             self.lanes.intake.count_untaken(),
-            self.max_work,
+            self.limits.expected,
             context,
         );
         if slot_time_ms > Some(entry.transaction.expires_at_ms) { Err(Refusal::Overloaded) } else { Ok(()) }
@@ -96,7 +97,7 @@ impl Transactions {
 
     fn has_credit(&mut self, context: &Context) -> bool {
         self.pool.get_memory_bytes() < POOL_BLOCK_COUNT * context.config.parameters.max_block_bytes
-            && self.pool.get_work().has_room(self.max_work, false)
+            && self.pool.get_work().has_room(self.limits.paced, false)
             && self.lanes.intake.has_credit(context)
     }
 
@@ -118,7 +119,7 @@ impl Transactions {
             return Ok(Admission::Accepted);
         }
         self.check_backlogs(entry.client, chain, context)?;
-        if self.max_work.gas == u64::MAX {
+        if self.limits.expected.gas == u64::MAX {
             entry.gas_wanted = 0;
         }
         if self.queue.is_overloaded(context) {
@@ -151,7 +152,7 @@ impl Transactions {
         self.lanes.backlog.record_final(
             block,
             previous_count - self.pool.get_length(),
-            self.max_work,
+            self.limits.expected,
             context,
         );
         self.pool.remove_expired(context.config.slots.get_time_ms(block.header.slot));
@@ -165,13 +166,13 @@ impl Transactions {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        self.lanes.intake.max_work = self.max_work;
-        self.lanes.update_source(&self.pool, self.max_work, context, outbox);
+        self.lanes.intake.max_work = self.limits.paced;
+        self.lanes.update_source(&self.pool, self.limits.expected, context, outbox);
         if let Err(refusal) = readiness {
             self.queue.refuse_all(refusal, context);
         }
         while self.has_credit(context)
-            && let Some((entry, ticket)) = self.queue.take_submission(self.max_work, context)
+            && let Some((entry, ticket)) = self.queue.take_submission(self.limits.expected, context)
         {
             let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
             let result = if is_new {
@@ -187,6 +188,6 @@ impl Transactions {
             self.queue.record_decision(client, (ticket, result), context);
         }
         self.queue.refuse_overdue(context, &mut outbox.timers);
-        self.lanes.poll(&self.pool, self.max_work, chain, context, outbox);
+        self.lanes.poll(&self.pool, self.limits.paced, chain, context, outbox);
     }
 }

@@ -18,6 +18,10 @@ const OVERHEAD_SAMPLE_COUNT: usize = 3;
 const INITIAL_TRANSACTION_COUNT: u64 = 64;
 /// Until the limit first falls, a block raises it by its cost beyond the overhead, up to this multiple of its count.
 const MAX_GROWTH_FACTOR: u64 = 64;
+/// A block of this many transactions measures the application. In a smaller one, the noise of the overhead dominates.
+const MEASURED_TRANSACTION_COUNT: u64 = INITIAL_TRANSACTION_COUNT / 2;
+/// From this block interval on, the first measurement takes longer than a submission waits for admission.
+const LONG_INTERVAL_US: u64 = 1_000_000;
 /// The latest blocks with transactions, from which their fixed cost is estimated.
 const COST_SAMPLE_COUNT: usize = 32;
 
@@ -80,11 +84,31 @@ impl Sum for Work {
     }
 }
 
+/// What one block takes. The three differ only until blocks have measured the application.
+#[derive(Clone, Copy)]
+pub struct WorkLimits {
+    /// The limit of this validator's proposals.
+    pub proposed: Work,
+    /// What the lanes and the credit count with. The excess waits for admission.
+    pub paced: Work,
+    /// What the next blocks may take if the application is fast. Only this may cause a refusal.
+    pub expected: Work,
+}
+
+impl WorkLimits {
+    pub const UNLIMITED: Self =
+        Self { proposed: Work::UNLIMITED, paced: Work::UNLIMITED, expected: Work::UNLIMITED };
+}
+
 /// Finds the number of transactions that the application executes in time.
 pub(super) struct Throughput {
     max_transaction_count: u64,
     /// `MAX_GROWTH_FACTOR`, or 0 once the limit has fallen.
     growth_factor: u64,
+    /// Whether a block of `MEASURED_TRANSACTION_COUNT` has executed.
+    is_measured: bool,
+    /// Whether a block has taken half of its time. Until then `max_transaction_count` is only a lower bound.
+    is_confirmed: bool,
     /// The count that the previous block with transactions suggests, if that block was too slow.
     slow_estimate: Option<u64>,
     /// The durations of the latest blocks that had at most one transaction, the latest first.
@@ -101,6 +125,8 @@ impl Default for Throughput {
         Self {
             max_transaction_count: INITIAL_TRANSACTION_COUNT,
             growth_factor: MAX_GROWTH_FACTOR,
+            is_measured: false,
+            is_confirmed: false,
             slow_estimate,
             overheads_us,
             samples,
@@ -110,8 +136,13 @@ impl Default for Throughput {
 }
 
 impl Throughput {
-    pub fn get_max_transaction_count(&self) -> u64 {
-        self.max_transaction_count
+    pub fn get_limits(&self, gas: u64, block_interval_us: u64) -> WorkLimits {
+        let min_count = if self.is_confirmed { 0 } else { INITIAL_TRANSACTION_COUNT * MAX_GROWTH_FACTOR };
+        let [proposed, expected] = [self.max_transaction_count, self.max_transaction_count.max(min_count)]
+            .map(|transaction_count| Work { transaction_count, gas });
+        let paced =
+            if self.is_measured || block_interval_us < LONG_INTERVAL_US { proposed } else { expected };
+        WorkLimits { proposed, paced, expected }
     }
 
     /// Takes the least intercept of the lines through two samples whose counts differ by a third, so that neither a
@@ -159,6 +190,8 @@ impl Throughput {
                 }
                 None => self.max_transaction_count.max(estimate),
             };
+        self.is_measured |= count >= MEASURED_TRANSACTION_COUNT;
+        self.is_confirmed |= self.growth_factor == 0 || (self.is_measured && 2 * duration_us >= target_us);
     }
 }
 
@@ -172,10 +205,10 @@ mod tests {
         throughput
             .record_cost(ExecutionCost { app_height: 1, transaction_count: 0, duration_us: 5000 }, 500_000);
         let execute_block = |index| {
-            let count = throughput.get_max_transaction_count();
+            let count = throughput.max_transaction_count;
             let (transaction_count, duration_us) = (count as u32, compute_duration_us(index, count));
             throughput.record_cost(ExecutionCost { app_height: 1, transaction_count, duration_us }, 500_000);
-            throughput.get_max_transaction_count()
+            throughput.max_transaction_count
         };
         (0..block_count).map(execute_block).collect()
     }
@@ -200,13 +233,13 @@ mod tests {
         throughput
             .record_cost(ExecutionCost { app_height: 1, transaction_count: 0, duration_us: 1000 }, 500_000);
         for _ in 0..40 {
-            let transaction_count = throughput.get_max_transaction_count().min(50) as u32;
+            let transaction_count = throughput.max_transaction_count.min(50) as u32;
             throughput.record_cost(
                 ExecutionCost { app_height: 1, transaction_count, duration_us: 420_000 },
                 500_000,
             );
         }
-        assert!(throughput.get_max_transaction_count() >= 25, "the limit is below the load");
+        assert!(throughput.max_transaction_count >= 25, "the limit is below the load");
     }
 
     #[test]
@@ -215,7 +248,7 @@ mod tests {
         let mut record_blocks = |block_count, transaction_count, duration_ms: u64| {
             let cost = ExecutionCost { app_height: 1, transaction_count, duration_us: duration_ms * 1000 };
             (0..block_count).for_each(|_| throughput.record_cost(cost, 500_000));
-            throughput.get_max_transaction_count()
+            throughput.max_transaction_count
         };
         record_blocks(1, 0, 5);
         assert_eq!(record_blocks(2, 100, 1000), 40);

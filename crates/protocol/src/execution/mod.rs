@@ -20,7 +20,7 @@ use tiercert_types::{
     View,
 };
 
-pub use self::budget::Work;
+pub use self::budget::{Work, WorkLimits};
 use self::{budget::Throughput, tally::Tally};
 use crate::{
     chain::Chain,
@@ -86,12 +86,9 @@ impl Executions {
         self.report = report;
     }
 
-    /// The limit of this validator's blocks.
-    pub fn get_max_work(&self) -> Work {
-        Work {
-            transaction_count: self.throughput.get_max_transaction_count(),
-            gas: self.report.max_block_gas.unwrap_or(u64::MAX),
-        }
+    pub fn get_work_limits(&self, context: &Context) -> WorkLimits {
+        let gas = self.report.max_block_gas.unwrap_or(u64::MAX);
+        self.throughput.get_limits(gas, context.timeouts.block_interval_us)
     }
 
     /// Whether the chain has an application, and this node's is not ready.

@@ -451,6 +451,35 @@ fn overload_of_gas_or_execution_at_all_validators_neither_delays_nor_refuses_a_l
 }
 
 #[test]
+fn first_burst_of_a_fast_application_is_accepted_and_final() -> TestResult {
+    for (validator_count, count, block_interval_ms, lifetime_ms) in
+        [(4, 1000, 500, 4000), (7, 2000, 500, 10_000), (4, 1000, 900, 7000), (4, 1000, 4000, 28_000)]
+    {
+        // The phase of the slot decides when the first block has measured the application.
+        for phase in 0..4 {
+            let config = Config { block_interval_ms, ..Config::new(validator_count) };
+            let mut simulation =
+                Simulation::new(Config { initial_app_height: Some(INITIAL_HEIGHT), ..config });
+            simulation.run_for(4 * SECOND)?;
+            let behavior = ApplicationBehavior { transaction_us: 20, ..Default::default() };
+            restart_applications(&mut simulation, 0..validator_count, behavior);
+            simulation.run_for((8 + phase) * block_interval_ms * MILLISECOND / 4)?;
+            let case = format!("{validator_count} validators, {block_interval_ms} ms, phase {phase}");
+            let mut ids = Vec::new();
+            for entry in (0..validator_count * count).map(|index| index / count) {
+                let transaction = simulation.create_transaction(144, lifetime_ms);
+                assert_eq!(simulation.submit(entry, &transaction), Some(Ok(())), "{case}");
+                ids.push(transaction.compute_id());
+            }
+            simulation.run_for(lifetime_ms * MILLISECOND)?;
+            assert_eq!(ids.iter().filter(|id| !simulation.is_included(id)).count(), 0, "{case}");
+            simulation.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn client_whose_transactions_take_a_block_of_gas_each_leaves_another_its_part() -> TestResult {
     let mut simulation = start_with_application(Config::new(4))?;
     let behavior = ApplicationBehavior { max_block_gas: Some(3000), ..Default::default() };

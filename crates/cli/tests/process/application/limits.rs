@@ -9,12 +9,16 @@ use tiercert_types::{ApplicationState, Level, Transaction};
 use super::cluster::{ApplicationCluster, FOLLOWER, build_transaction};
 use crate::support::*;
 
+/// What one answer may accept: the five blocks of the pool, and those of the slots of 200 ms that the 2 s of the admission touch.
+const MAX_ACCEPTED_BLOCK_COUNT: usize = 5 + 11;
+
 impl ApplicationCluster {
-    /// Submits `transactions` in order until validator 0 has accepted all, and returns the number of refusals for overload.
-    fn submit_in_batches(&self, transactions: &[Transaction], batch_length: usize) -> usize {
-        let (mut refusal_count, mut pending) = (0, transactions);
+    /// Submits `transactions` in order until validator 0 has accepted all. Returns the number of refusals for overload, and
+    /// the most that one answer has accepted.
+    fn submit_in_batches(&self, transactions: &[Transaction]) -> (usize, usize) {
+        let (mut refusal_count, mut max_accepted_count, mut pending) = (0, 0, transactions);
         while !pending.is_empty() {
-            let batch = json!(pending[..batch_length.min(pending.len())]);
+            let batch = json!(pending);
             let accepted_count = wait_for("an acceptance", || {
                 let (status, body) = send_request(&self.get_url(0, "/v1/transactions/batch"), Some(&batch));
                 assert_eq!(status == 429, body["error"]["code"] == "overloaded", "{body}");
@@ -23,9 +27,10 @@ impl ApplicationCluster {
                 Some(answers.iter().take_while(|own| own["error"].is_null()).count())
                     .filter(|&count| count > 0)
             });
-            pending = &pending[accepted_count..];
+            (pending, max_accepted_count) =
+                (&pending[accepted_count..], max_accepted_count.max(accepted_count));
         }
-        refusal_count
+        (refusal_count, max_accepted_count)
     }
 
     /// Submits payloads of 20 bytes until `accepted_count` are accepted. Checks that some are refused, and that the
@@ -35,13 +40,17 @@ impl ApplicationCluster {
             (0..accepted_count).map(|number| build_transaction(&format!("{prefix:10}{number:10}"))),
         );
         // A batch that the chain takes within the 2 s of the admission only waits.
-        let refusal_count = self.submit_in_batches(&accepted, accepted_count);
+        let (refusal_count, max_accepted_count) = self.submit_in_batches(&accepted);
         self.execute_transaction(0, accepted.last().unwrap(), Level::Full);
         let proofs = Vec::from_iter(accepted.iter().map(|own| self.execute_transaction(0, own, Level::Full)));
         assert!(proofs.is_sorted_by_key(|proof| (proof.execution.height, proof.index)));
         let blocks = proofs.chunk_by(|first, second| first.execution.height == second.execution.height);
         let counts = Vec::from_iter(blocks.map(|proofs| proofs[0].execution.transaction_count));
         assert!(refusal_count > 0, "no submission was refused, with blocks of {counts:?}");
+        assert!(
+            max_accepted_count <= MAX_ACCEPTED_BLOCK_COUNT * *counts.iter().max().unwrap() as usize,
+            "one answer accepted {max_accepted_count}, with blocks of {counts:?}"
+        );
         counts
     }
 }
@@ -66,13 +75,18 @@ fn blocks_keep_to_what_the_application_executes_in_a_slot_and_the_excess_is_refu
     for round in 0..2 {
         let transactions =
             Vec::from_iter((0..60).map(|number| build_transaction(&format!("slow {round} {number}"))));
-        nodes.submit_in_batches(&transactions, transactions.len());
+        nodes.submit_in_batches(&transactions);
         // Each proposer has its own limit.
         (0..FOLLOWER)
             .for_each(|index| drop(nodes.execute_transaction(index, &transactions[59], Level::Full)));
     }
     let counts = nodes.apply_overload("slow", 500);
-    assert!(counts[counts.len() / 2..].iter().all(|&count| count < 32), "{counts:?}");
+    let mut total_count = 0;
+    let mut later_counts = counts.iter().skip_while(|&&count| {
+        total_count += count;
+        total_count <= 150
+    });
+    assert!(later_counts.all(|&count| count < 32), "{counts:?}");
 }
 
 #[test]
