@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use tendermint_proto::{
     google::protobuf::{Duration, Timestamp},
     v0_38::{
-        abci::{RequestInitChain, ValidatorUpdate},
+        abci::{RequestInitChain, ResponseInitChain, ValidatorUpdate},
         crypto::{PublicKey, public_key::Sum},
         types,
     },
@@ -85,6 +85,30 @@ impl ApplicationGenesis {
     /// Returns `consensus_params.block.max_gas`, or `None` if there is no limit.
     pub fn get_max_block_gas(&self) -> Option<u64> {
         self.request.consensus_params.as_ref()?.block?.max_gas.try_into().ok()
+    }
+
+    /// Returns `consensus_params.block.max_bytes`, or `None` if there is no limit.
+    pub fn get_max_block_bytes(&self) -> Option<usize> {
+        self.request.consensus_params.as_ref()?.block?.max_bytes.try_into().ok()
+    }
+
+    /// Returns the fields in which an application's `response` to InitChain asks for other values than the genesis has.
+    pub(crate) fn list_updated_fields(&self, response: &ResponseInitChain) -> Vec<&'static str> {
+        fn is_updated<T: PartialEq>(returned: &Option<T>, given: &Option<T>) -> bool {
+            returned.is_some() && returned != given
+        }
+        let (validators, given) =
+            (&self.request.validators, self.request.consensus_params.clone().unwrap_or_default());
+        let returned = response.consensus_params.clone().unwrap_or_default();
+        let fields = [
+            ("validators", !response.validators.is_empty() && response.validators != *validators),
+            ("consensus_params.block", is_updated(&returned.block, &given.block)),
+            ("consensus_params.evidence", is_updated(&returned.evidence, &given.evidence)),
+            ("consensus_params.validator", is_updated(&returned.validator, &given.validator)),
+            ("consensus_params.version", is_updated(&returned.version, &given.version)),
+            ("consensus_params.abci", is_updated(&returned.abci, &given.abci)),
+        ];
+        fields.into_iter().filter_map(|(name, is_updated)| is_updated.then_some(name)).collect()
     }
 
     pub(crate) fn build_request(&self, genesis_time_ms: u64) -> RequestInitChain {
@@ -257,5 +281,22 @@ impl ConsensusParams {
             }),
             abci: Some(types::AbciParams::default()),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_values_that_init_chain_changes_count_as_updates() {
+        let genesis = ApplicationGenesis::parse(r#"{"chain_id": "a"}"#).unwrap();
+        let mut response = ResponseInitChain::default();
+        assert!(genesis.list_updated_fields(&response).is_empty());
+        response.consensus_params = genesis.request.consensus_params.clone();
+        assert!(genesis.list_updated_fields(&response).is_empty());
+        response.consensus_params.as_mut().unwrap().block.as_mut().unwrap().max_gas = 5;
+        response.validators.push(ValidatorUpdate::default());
+        assert_eq!(genesis.list_updated_fields(&response), ["validators", "consensus_params.block"]);
     }
 }

@@ -41,11 +41,16 @@ pub(crate) async fn perform_handshake(
     let (height, initial_height) = (info.last_block_height, options.genesis.get_initial_height());
     if height == 0 {
         let request = Request::InitChain(options.genesis.build_request(options.genesis_time_ms));
-        let Response::InitChain(_) =
+        let Response::InitChain(response) =
             consensus.send_request(request).await.map_err(Failure::describe_call("InitChain"))?
         else {
             return Err(Failure::reject_response("InitChain"));
         };
+        for field in options.genesis.list_updated_fields(&response) {
+            tracing::warn!(
+                "the {field} that InitChain returns is ignored: the application's genesis applies"
+            );
+        }
     }
     // An application that imports a state may store the height before the first block. That block verifies the state.
     if height == 0 || height == initial_height as i64 - 1 {

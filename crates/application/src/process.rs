@@ -17,6 +17,11 @@ use std::{
     thread,
 };
 
+use rustix::{
+    io::Errno,
+    process::{Pid, WaitOptions, waitpgid},
+};
+
 pub use self::confinement::Confinement;
 use self::confinement::Exceptions;
 use crate::abci::Address;
@@ -145,7 +150,12 @@ impl Drop for ApplicationProcess {
         if let Some(mut child) = self.child.take() {
             // The child may have left the group. One that has changed its user, or waits for a disk, can outlast the signal.
             let _ = child.kill();
-            let _ = thread::Builder::new().spawn(move || child.wait());
+            let group_id = Pid::from_child(&self.guard);
+            let _ = thread::Builder::new().spawn(move || {
+                let _ = child.wait();
+                // A node that is process 1 inherits the processes that a wrapper has started. The loop ends with ECHILD.
+                while matches!(waitpgid(group_id, WaitOptions::empty()), Ok(_) | Err(Errno::INTR)) {}
+            });
         }
     }
 }

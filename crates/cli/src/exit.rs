@@ -53,6 +53,7 @@ fn is_bad_input(cause: &(dyn std::error::Error + 'static)) -> bool {
     cause.is::<BadInput>()
         || cause.downcast_ref().is_some_and(tiercert_config::Error::is_bad_input)
         || cause.downcast_ref().is_some_and(tiercert_devnet::Error::is_bad_input)
+        || matches!(cause.downcast_ref(), Some(tiercert_client::Error::InvalidEndpoint { .. }))
         || matches!(
             cause.downcast_ref(),
             Some(

@@ -74,6 +74,9 @@ impl ChainArguments {
     pub fn create_settings(&self, default_time_ms: u64) -> anyhow::Result<ChainSettings> {
         let application =
             self.application_genesis.as_deref().map(ApplicationGenesisFile::read).transpose()?;
+        let parameters = Parameters { max_delay_ms: self.max_delay_ms, ..Parameters::default() };
+        let parameters =
+            application.iter().try_fold(parameters, |parameters, file| file.limit_parameters(parameters))?;
         Ok(ChainSettings {
             application: application.map(|file| file.build_settings()),
             retain_blocks: self.retain_blocks,
@@ -81,7 +84,7 @@ impl ChainArguments {
             block_interval_ms: self.block_interval_ms,
             share_width: self.share_width,
             development: self.development,
-            parameters: Parameters { max_delay_ms: self.max_delay_ms, ..Parameters::default() },
+            parameters,
         })
     }
 }

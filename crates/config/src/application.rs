@@ -8,8 +8,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tiercert_application::{ApplicationCommand, ApplicationGenesis, Confinement, Options, abci::Address};
 use tiercert_types::{
-    Genesis, GenesisApplication,
-    rules::{Check, check_range},
+    Genesis, GenesisApplication, Parameters,
+    rules::{Check, MIN_BLOCK_BYTES, check_range},
 };
 
 use crate::{
@@ -79,6 +79,18 @@ impl ApplicationGenesisFile {
     pub fn parse(text: String) -> std::result::Result<Self, String> {
         let genesis = ApplicationGenesis::parse(&text).map_err(|error| error.to_string())?;
         Ok(Self { text, genesis })
+    }
+
+    /// Returns the `parameters` of a new chain, whose blocks stay within `consensus_params.block.max_bytes`.
+    pub fn limit_parameters(&self, parameters: Parameters) -> Result<Parameters> {
+        let max_bytes = self.genesis.get_max_block_bytes().unwrap_or(usize::MAX);
+        if max_bytes < MIN_BLOCK_BYTES {
+            return Err(Error::Invalid(format!(
+                "the application's consensus_params.block.max_bytes is {max_bytes}, expected -1 or at least \
+                 {MIN_BLOCK_BYTES}, the least max_block_bytes"
+            )));
+        }
+        Ok(Parameters { max_block_bytes: parameters.max_block_bytes.min(max_bytes), ..parameters })
     }
 
     /// Returns the `application` object of a new chain's genesis.
@@ -187,10 +199,20 @@ impl ApplicationConfig {
         let (address, command) = self.parse_process().map_err(Error::Invalid)?;
         let confinement = self.confine.then(|| self.complete_confinement(genesis));
         let command = command.map(|command| command.with_confinement(confinement));
+        let application_genesis = read_matching_genesis(&self.genesis, &settings)?.genesis;
+        let max_block_bytes = genesis.parameters.max_block_bytes;
+        if let Some(max_bytes) =
+            application_genesis.get_max_block_bytes().filter(|&bytes| bytes < max_block_bytes)
+        {
+            tracing::warn!(
+                "the application's consensus_params.block.max_bytes is {max_bytes}, and is not enforced: the genesis has a \
+                 max_block_bytes of {max_block_bytes}, which a change can lower"
+            );
+        }
         Ok(Options {
             chain_id: genesis.chain_id,
             genesis_time_ms: genesis.genesis_time_ms,
-            genesis: read_matching_genesis(&self.genesis, &settings)?.genesis,
+            genesis: application_genesis,
             settings,
             address,
             command,

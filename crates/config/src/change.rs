@@ -87,7 +87,7 @@ fn apply_setting(change: &mut Change, setting: &str) -> Check {
     let (key, text) = setting.split_once('=').ok_or("expected KEY=VALUE")?;
     let (key, text) = (key.trim(), text.trim());
     let parse_count = || text.parse::<usize>().map_err(|error| error.to_string());
-    match key.strip_prefix("parameters.").unwrap_or(key) {
+    match key.strip_prefix("parameters.").or(key.strip_prefix("extended_parameters.")).unwrap_or(key) {
         "share_width" => change.share_width = parse_count()?,
         "min_attestations" => change.min_attestations = Some(parse_count()?),
         "retain_blocks" if text == "all" => change.retain_blocks = None,

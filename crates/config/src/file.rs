@@ -123,8 +123,18 @@ fn redact_value(message: &str) -> String {
 /// Reads a JSON file. An error names the line and the key. `T` must not hold a `serde_json::Value`, which can
 /// take many times the memory of its text.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path, MAX_JSON_BYTES)?;
-    serde_json::from_str(&text).map_err(|error| {
+    read_json_and_unknown_keys(path).map(|(value, _)| value)
+}
+
+/// Also returns the full names of the keys that `T` ignores.
+pub(crate) fn read_json_and_unknown_keys<T: DeserializeOwned>(path: &Path) -> Result<(T, Vec<String>)> {
+    let (text, mut unknown_keys) = (read_text(path, MAX_JSON_BYTES)?, Vec::new());
+    let mut deserializer = serde_json::Deserializer::from_str(&text);
+    // `?` stands for the content of an `Option`.
+    let value = serde_ignored::deserialize(&mut deserializer, |key| {
+        unknown_keys.push(key.to_string().replace(".?", ""))
+    });
+    value.and_then(|value| deserializer.end().map(|()| (value, unknown_keys))).map_err(|error| {
         // Tracking the key doubles the parse time, so only a failed parse is repeated with it.
         match serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(&text)) {
             Err(error_with_key) => Error::reject_file(path, error_with_key),

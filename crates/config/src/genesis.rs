@@ -14,7 +14,9 @@ use tiercert_types::{
     },
 };
 
-use crate::{Error, Result, application::check_application_settings, read_json};
+use crate::{
+    Error, Result, application::check_application_settings, file::read_json_and_unknown_keys, read_json,
+};
 
 pub const GENESIS_FILE: &str = "genesis.json";
 /// The end of the year 9999.
@@ -22,7 +24,13 @@ const MAX_GENESIS_TIME_MS: u64 = 253_402_300_799_999;
 
 /// Reads a genesis in which every validator has an address, and checks the ranges and the uniqueness of its fields.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    let genesis = read_any_genesis(path)?;
+    let (genesis, unknown_keys) = read_any_genesis(path)?;
+    if let Some(key) = unknown_keys.first() {
+        return Err(Error::reject_file(
+            path,
+            format!("unknown key {key:.80}: a node would run without that setting"),
+        ));
+    }
     if genesis.validators.iter().any(|validator| validator.digest.is_some()) {
         let cause =
             "this is a compact genesis, for clients: a node needs the validators' addresses and share_keys";
@@ -33,23 +41,25 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
 
 /// Reads a genesis that may be compact, and checks its `chain_id`.
 pub fn read_client_genesis(path: &Path) -> Result<Genesis> {
-    let genesis = read_any_genesis(path)?;
+    // A client keeps working when a later release adds a key.
+    let (genesis, _) = read_any_genesis(path)?;
     genesis.check_chain_id().map_err(|cause| Error::reject_file(path, cause))?;
     Ok(genesis)
 }
 
-fn read_any_genesis(path: &Path) -> Result<Genesis> {
+/// Also returns the unknown keys.
+fn read_any_genesis(path: &Path) -> Result<(Genesis, Vec<String>)> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
     }
-    let genesis: Genesis = read_json(path).map_err(|error| {
+    let (genesis, unknown_keys) = read_json_and_unknown_keys(path).map_err(|error| {
         // Another version may have other fields, and then the version is the cause to report.
         let version_check = read_json(path).map(|Versioned { version }| check_version(version));
         version_check.ok().and_then(Check::err).map_or(error, |cause| Error::reject_file(path, cause))
     })?;
     check_genesis(&genesis).map_err(|cause| Error::reject_file(path, cause))?;
-    Ok(genesis)
+    Ok((genesis, unknown_keys))
 }
 
 pub(crate) fn check_genesis(genesis: &Genesis) -> Check {

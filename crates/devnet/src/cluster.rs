@@ -105,7 +105,10 @@ impl Cluster {
         let log = OpenOptions::new().create(true).append(true).open(&validator.log);
         let mut command = Command::new(&self.executable);
         command.arg0("tiercert");
-        command.args(["node", "--config"]).arg(&validator.config).stdin(Stdio::null()).stdout(Stdio::null());
+        // The application's socket is beside the configuration, and its path has at most 107 bytes.
+        let working_directory = std::env::current_dir().unwrap_or_default();
+        let config_path = validator.config.strip_prefix(working_directory).unwrap_or(&validator.config);
+        command.args(["node", "--config"]).arg(config_path).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log.map_err(Error::describe_io("open", &validator.log))?);
         Ok(command)
     }

@@ -75,7 +75,8 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
         block_interval_ms: spec.block_interval_ms,
         share_width: spec.share_width,
         development: true,
-        parameters: spec.parameters.clone(),
+        parameters: (application.iter())
+            .try_fold(spec.parameters.clone(), |parameters, file| file.limit_parameters(parameters))?,
     };
     let (genesis, shares) =
         create_genesis(roster[..genesis_count].to_vec(), settings, spec.derive_seed(b"dealing").as_ref())?;

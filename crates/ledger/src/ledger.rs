@@ -141,8 +141,7 @@ impl Ledger {
     /// It stores nothing, since the node repeats InitChain after any crash before the first Commit.
     fn init_chain(&self, request: &abci::RequestInitChain) -> anyhow::Result<abci::ResponseInitChain> {
         ensure!(self.get_committed_state().is_none(), "InitChain arrived after a committed block");
-        let genesis: GenesisState =
-            serde_json::from_slice(&request.app_state_bytes).context("app_state is invalid")?;
+        let genesis = GenesisState::parse(&request.app_state_bytes)?;
         self.uncommitted.lock().genesis = Some(genesis.build_accounts()?);
         Ok(abci::ResponseInitChain::default())
     }

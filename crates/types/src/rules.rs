@@ -12,6 +12,9 @@ use std::{
 
 use crate::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES, Parameters};
 
+/// The lowest allowed `max_block_bytes`.
+pub const MIN_BLOCK_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
 pub const MAX_SHARE_WIDTH: usize = 256;
 /// Fewer than 4 validators tolerate no fault.
 pub const VALIDATOR_COUNTS: RangeInclusive<usize> = 4..=4000;
@@ -69,11 +72,7 @@ pub fn check_parameters(parameters: &Parameters, is_development: bool) -> Check 
             "parameters.combine_mode is a baseline mode, which requires `development` to be true".into()
         );
     }
-    check_range(
-        "parameters.max_block_bytes",
-        parameters.max_block_bytes,
-        2 * MAX_PAYLOAD_BYTES..=MAX_BLOCK_BYTES,
-    )?;
+    check_range("parameters.max_block_bytes", parameters.max_block_bytes, MIN_BLOCK_BYTES..=MAX_BLOCK_BYTES)?;
     check_range("parameters.stripe_bytes", parameters.stripe_bytes, 1024..=MAX_BLOCK_BYTES)?;
     // The lower limit leaves room for one transaction in the shortest block interval.
     check_range(

@@ -96,3 +96,15 @@ fn invalid_command_is_refused() {
         assert_eq!(parse(template), Err(CommandError::Malformed(template.into())));
     }
 }
+
+#[test]
+fn node_that_inherits_orphans_leaves_no_zombie_of_a_wrapper() {
+    rustix::process::set_child_subreaper(Some(rustix::process::getpid())).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let template = r#"sh -c 'sleep 100 & echo $! >> "$0/pids"' {directory}"#;
+    let node = TestNode::start(create_command_options(directory.path(), template), Default::default());
+    node.wait_until(|status| status.failure_count >= 1);
+    let pids = fs::read_to_string(directory.path().join("the state/pids")).unwrap();
+    let process_path = Path::new("/proc").join(pids.lines().next().unwrap());
+    wait_until("the end of the orphan", || !process_path.exists());
+}

@@ -108,6 +108,21 @@ fn print_summary(change: &Change, current: &EpochInfo, json: bool) -> anyhow::Re
     if json { print_json(&summary) } else { print_line(summary) }
 }
 
+/// In epoch 0 operators edit the parameters in their own files, so the published genesis may be outdated.
+fn check_same_parameters(change: &Change, endpoint_change: &Change) -> anyhow::Result<()> {
+    let [values, endpoint_values] =
+        [change, endpoint_change].map(|change| serde_json::json!(change.parameters));
+    let fields = values.as_object().expect("Parameters is a struct").iter();
+    let differences =
+        Vec::from_iter(fields.filter(|&(key, value)| *value != endpoint_values[key]).map(|(key, value)| {
+            format!("{key} is {value} in --genesis and {} at the endpoint", endpoint_values[key])
+        }));
+    if differences.is_empty() {
+        return Ok(());
+    }
+    Err(BadInput::wrap(anyhow!("{}: choose the value of the next epoch with --set", differences.join(", "))))
+}
+
 async fn propose_change(arguments: ProposeArguments) -> anyhow::Result<()> {
     let ProposeArguments {
         roster,
@@ -129,6 +144,14 @@ async fn propose_change(arguments: ProposeArguments) -> anyhow::Result<()> {
         protocol_version,
     };
     let change = create_change(client.get_genesis(), &current, status.next_sequence, &request)?;
+    if current.epoch == Epoch::ZERO {
+        let parameters = client.get_endpoints().get_genesis_parameters().await?.value;
+        let running = EpochInfo { parameters, ..(*current).clone() };
+        check_same_parameters(
+            &change,
+            &create_change(client.get_genesis(), &running, change.sequence, &request)?,
+        )?;
+    }
     write_change(&out, &change)?;
     print_summary(&change, &current, json)?;
     if json {

@@ -17,6 +17,7 @@ mod emulation;
 mod followers;
 mod forced_handover;
 mod forwarding;
+mod genesis_edits;
 mod hosts;
 mod keygen;
 mod lanes;

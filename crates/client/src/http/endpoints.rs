@@ -12,7 +12,7 @@ use std::{
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tiercert_types::{Genesis, GenesisCoverage, Hash, Status};
+use tiercert_types::{Genesis, GenesisCoverage, Hash, Parameters, Status};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
@@ -183,6 +183,17 @@ impl Endpoints {
     pub async fn get_genesis(&self, chain_id: &Hash) -> Result<Served<Genesis>, Error> {
         let total_bytes = &AtomicUsize::new(0);
         let request = |index| self.fetch_genesis(index, chain_id, total_bytes);
+        self.request_with_hedging(self.options.hedge_delay, total_bytes, None, request).await
+    }
+
+    /// Returns the parameters in an endpoint's genesis. Nothing proves them.
+    pub async fn get_genesis_parameters(&self) -> Result<Served<Parameters>, Error> {
+        let total_bytes = &AtomicUsize::new(0);
+        let request = |index: usize| async move {
+            let (request, timeout) = (self.list[index].get("/v1/genesis"), self.get_request_timeout());
+            let genesis: Genesis = fetch_large_json(request, timeout, MAX_GENESIS_BYTES, total_bytes).await?;
+            Ok(genesis.parameters)
+        };
         self.request_with_hedging(self.options.hedge_delay, total_bytes, None, request).await
     }
 
