@@ -20,6 +20,9 @@ const REQUIRED_COST_FRACTION: f64 = 0.9;
 /// The number of shares whose points are sampled, unless that exceeds `MAX_SAMPLE_COUNT`.
 const SAMPLED_SHARE_COUNT: usize = 300;
 const MAX_SAMPLE_COUNT: usize = 1500;
+/// A sample is plausible if it reaches this fraction of that percentile. Undisturbed samples differ by about 2%.
+const MIN_SAMPLE_FRACTION: f64 = 0.95;
+const REFERENCE_PERCENTILE: usize = 2;
 /// The first sample on a core fills its caches.
 const SAMPLES_PER_CORE: usize = 4;
 /// Most cores stay idle during a calibration, so that its threads do not slow each other.
@@ -50,7 +53,7 @@ pub fn get_thread_cpu_time() -> Duration {
 /// scalar multiplication of `share_width` points. It takes 0.3 s of CPU time for each point, and at most 1.5 s.
 ///
 /// The points of a share have no work in common, so a sample is one point, which is short enough to often run
-/// undisturbed. The fastest sample counts: load on the machine only adds time, and would lead to a narrower share.
+/// undisturbed. The fastest plausible one counts: load on the machine adds time, and would lead to a narrower share.
 /// The samples rotate over the cores, because a busy sibling thread slows a core by 40% for seconds at a time.
 pub fn measure_share_cost(share_width: usize) -> f64 {
     let mut generator = rand::rng();
@@ -68,24 +71,38 @@ pub fn measure_share_cost(share_width: usize) -> f64 {
     let visit_count = (SAMPLED_SHARE_COUNT * share_width).min(MAX_SAMPLE_COUNT) / SAMPLES_PER_CORE;
     let thread_count =
         thread::available_parallelism().map_or(1, |count| count.get() / CORES_PER_THREAD).max(1);
-    let find_fastest_ms = &|thread_index: usize| {
+    let take_samples = &|thread_index: usize| {
         // The odd stride keeps the threads off each other's siblings, which are adjacent or half of the cores apart.
         let visits = rotate_over_cores().skip(thread_index * (CORES_PER_THREAD + 1));
         let samples = visits.take(visit_count.div_ceil(thread_count)).flat_map(|()| [(); SAMPLES_PER_CORE]);
-        samples.map(|()| measure_point()).fold(f64::INFINITY, f64::min)
+        Vec::from_iter(samples.map(|()| measure_point()))
     };
     // Separate threads leave the caller's affinity as it is.
     thread::scope(|scope| {
-        let spawn_sampler =
-            |index| thread::Builder::new().spawn_scoped(scope, move || find_fastest_ms(index));
+        let spawn_sampler = |index| thread::Builder::new().spawn_scoped(scope, move || take_samples(index));
         let threads = Vec::from_iter((0..thread_count).filter_map(|index| spawn_sampler(index).ok()));
         // The calling thread takes the samples of each thread that cannot start, without changing its core.
         let missing_count =
             (thread_count - threads.len()) * visit_count.div_ceil(thread_count) * SAMPLES_PER_CORE;
-        let own_ms = (0..missing_count).map(|_| measure_point()).fold(f64::INFINITY, f64::min);
-        let results_ms = threads.into_iter().map(|thread| thread.join().expect("a sample does not panic"));
-        share_width as f64 * results_ms.fold(own_ms, f64::min)
+        let mut samples_ms = Vec::from_iter((0..missing_count).map(|_| measure_point()));
+        samples_ms
+            .extend(threads.into_iter().flat_map(|thread| thread.join().expect("a sample does not panic")));
+        share_width as f64 * estimate_undisturbed_ms(samples_ms)
     })
+}
+
+/// Returns the fastest plausible sample. The kernel subtracts steal time from a thread's clock late, which
+/// shortens some samples, down to 0. No slowdown explains one below half of the median.
+fn estimate_undisturbed_ms(mut samples_ms: Vec<f64>) -> f64 {
+    samples_ms.sort_by(f64::total_cmp);
+    let median_ms = samples_ms[samples_ms.len() / 2];
+    if median_ms == 0.0 {
+        // The clock advances in ticks that are longer than a sample.
+        return samples_ms.iter().sum::<f64>() / samples_ms.len() as f64;
+    }
+    samples_ms.retain(|&sample_ms| sample_ms >= median_ms / 2.0);
+    let min_ms = MIN_SAMPLE_FRACTION * samples_ms[samples_ms.len() * REFERENCE_PERCENTILE / 100];
+    samples_ms[samples_ms.partition_point(|&sample_ms| sample_ms < min_ms)]
 }
 
 /// Each step moves the calling thread to the next core that it may use.
@@ -132,6 +149,17 @@ pub fn select_width(share_cost_ms: f64, point_cost_ms: f64) -> Calibration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn estimate_ignores_shortened_and_slowed_samples() {
+        let estimate = |groups: &[(f64, usize)]| {
+            estimate_undisturbed_ms(
+                groups.iter().flat_map(|&(time_ms, count)| vec![time_ms; count]).collect(),
+            )
+        };
+        assert_eq!(estimate(&[(0.0, 30), (0.3, 10), (0.8, 2), (0.98, 1), (1.0, 60), (1.4, 190)]), 0.98);
+        assert_eq!(estimate(&[(0.0, 225), (4.0, 75)]), 1.0);
+    }
 
     #[test]
     fn selects_the_smallest_width_that_reaches_ninety_percent_of_the_target() {
