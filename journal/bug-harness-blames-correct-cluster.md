@@ -17,4 +17,13 @@
 
 **Fix.** As in the table.
 
-**Test.** `follower_has_the_same_limit_in_serial_mode` and `acceptance_in_blocks_that_no_audit_has_read_is_unverified`. Only the tester's scripts show the other four.
+**Tests,** in the same order:
+
+| Script | Test |
+|---|---|
+| `serial-follower-false-p5` | `follower_has_the_same_limit_in_serial_mode` |
+| `long-interval-false-loss` | `acceptance_outlasts_the_next_slot_at_any_interval` |
+| `unrecorded-handover-false-halt` | `handover_is_recorded_although_the_new_set_never_has_a_quorum` |
+| `lost-archive-host-false-loss` | `acceptance_in_blocks_that_no_audit_has_read_is_unverified` |
+| `host-cannot-rejoin-after-change` | `host_rejoins_after_its_leaver_has_erased_its_keys` |
+| `rollback-fault-aborts-run` | `backup_copies_subdirectories` |

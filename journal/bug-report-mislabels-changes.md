@@ -1,6 +1,6 @@
 # The report called a halted handover a success, and counted followers as offline validators
 
-**Found by** an independent test, by a model, on real runs.
+**Found by** an independent test, by a model, on real runs. Its scripts are `halted-change-reported-as-done` and `offline-count-includes-followers`.
 
 **Symptom.** "4 validators became 8" for a set that never had a block. The published doubling had "4% offline" for 2%. "Missed limits" named no limit.
 

@@ -1,6 +1,6 @@
 # The verdict was "yes" without a completed transaction, or for another set size
 
-**Found by** an independent test, by a model, on real runs.
+**Found by** an independent test, by a model, on real runs. Its scripts are `verdict-ignores-refused-load`, `verdict-ignores-set-size`, `report-omits-failed-batches` and `sweep-omits-doubled-size`.
 
 **Symptom.** A sweep whose transactions were all refused answered "yes", as did one whose set had shrunk from 12 to 4 in the warm-up. The page said "0 of 222 failed" beside 13,200 refused batched transactions. A sweep for 300 validators never ran 600.
 

@@ -7,6 +7,9 @@ use crate::{
     scenario::{Direction, Fault},
 };
 
+/// A validator whose clock is wrong by no more than this must serve as any other.
+pub(crate) const MAX_CLOCK_ERROR_US: i64 = 1_000_000;
+
 /// What a fault does to the links of its targets.
 #[derive(Clone, Copy)]
 pub(crate) enum Effect {
@@ -38,6 +41,9 @@ pub(crate) struct Connectivity {
     pub has_quorum: bool,
     /// By node.
     pub reachabilities: Vec<Reachability>,
+    /// By node: whether it runs, and no partition separates it from a quorum in either direction. A validator that cannot
+    /// send may refuse requests, and a leaver follows the chain through its peers.
+    pub quorum_side_flags: Vec<bool>,
 }
 
 impl Connectivity {
@@ -83,7 +89,13 @@ impl Connectivity {
             }
             _ => Reachability::CutOff,
         });
-        Self { has_quorum: quorum.is_some(), reachabilities: reachabilities.collect() }
+        let quorum_side_flags =
+            sides.iter().map(|side| quorum.is_some_and(|(own, _)| side.as_ref() == Some(own)));
+        Self {
+            has_quorum: quorum.is_some(),
+            reachabilities: reachabilities.collect(),
+            quorum_side_flags: quorum_side_flags.collect(),
+        }
     }
 }
 

@@ -132,6 +132,14 @@ pub enum Event {
         fault: usize,
         time_us: i64,
     },
+    /// These targets of the fault on this host had not caught up when the run ended.
+    PendingCatchUp {
+        fault: usize,
+        nodes: Vec<u32>,
+    },
+    /// These nodes of this host should have served when the run ended, but their applications had not yet agreed with a
+    /// certified result for every measured block.
+    PendingResults(Vec<u32>),
     Probe(Box<Probe>),
     /// Why a submission had the outcome [`Outcome::Refused`].
     Refusal(Box<Refusal>),
@@ -425,6 +433,14 @@ impl History {
     pub(crate) fn iter_pauses(&self) -> impl Iterator<Item = Range<i64>> {
         self.events.iter().filter_map(|event| match *event {
             Event::HarnessPause { start_us, end_us } => Some(start_us..end_us),
+            _ => None,
+        })
+    }
+
+    /// Iterates over `(time_us, step_us)` of each [`Event::ClockStep`].
+    pub(crate) fn iter_clock_steps(&self) -> impl Iterator<Item = (i64, i64)> {
+        self.events.iter().filter_map(|event| match *event {
+            Event::ClockStep { time_us, step_us } => Some((time_us, step_us)),
             _ => None,
         })
     }

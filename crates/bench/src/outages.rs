@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    connectivity::{Connectivity, Effect, Reachability},
+    connectivity::{Connectivity, Effect, MAX_CLOCK_ERROR_US, Reachability},
     history::{Event, History},
     plan::PlannedFault,
     recording::Recording,
@@ -26,6 +26,10 @@ pub(crate) struct Span {
 impl Span {
     pub fn contains(&self, time_us: i64) -> bool {
         self.start_us <= time_us && self.end_us.is_none_or(|end_us| time_us < end_us)
+    }
+
+    pub fn shorten_end(self, margin_us: i64) -> Self {
+        Self { end_us: self.end_us.map(|end_us| end_us.saturating_sub(margin_us)), ..self }
     }
 
     pub fn overlaps(&self, times_us: &Range<i64>) -> bool {
@@ -51,6 +55,21 @@ impl Phases {
     /// Applies what certainly happened: the injected faults, and the exits of validators.
     pub fn from_certain_faults(recording: &Recording) -> Self {
         Self::new(recording, &list_certain_disruptions(recording))
+    }
+
+    /// Also counts as halted each node whose injected clock error entitles it to refuse requests.
+    pub fn from_service_faults(recording: &Recording) -> Self {
+        let mut disruptions = list_certain_disruptions(recording);
+        for (_, fault) in recording.get_fault_parts() {
+            if fault.spec.offset_ms.is_some_and(|offset_ms| offset_ms.abs() * 1000 > MAX_CLOCK_ERROR_US) {
+                let span = Span {
+                    start_us: fault.start_us.unwrap_or(recording.get_start_us()),
+                    end_us: fault.end_us,
+                };
+                disruptions.push(Disruption { effect: Effect::Halt, span, targets: fault.targets.clone() });
+            }
+        }
+        Self::new(recording, &disruptions)
     }
 
     /// Also counts as halted each validator that may have been unable to vote correctly, and as cut each link that
@@ -128,6 +147,10 @@ impl Phases {
         self.list_spans(|connectivity| {
             connectivity.reachabilities.get(validator as usize) == Some(&Reachability::CutOff)
         })
+    }
+
+    pub fn list_quorum_side_spans(&self, node: u32) -> Vec<Span> {
+        self.list_spans(|connectivity| connectivity.quorum_side_flags[node as usize])
     }
 
     /// Returns the spans in which `validator` is cut off or halted.

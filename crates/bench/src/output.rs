@@ -95,12 +95,16 @@ fn list_latency_lines(summary: &Summary) -> Vec<String> {
         "transactions: {} scheduled, {} completed, {} refused, {} timed out",
         transactions.scheduled, transactions.completed, transactions.refused, transactions.timed_out
     ));
-    if summary.probe_transaction_count > 0 {
-        lines.push(format!("the harness added {} transactions as probes", summary.probe_transaction_count));
-    }
-    lines.extend(
-        summary.executions.map(|own| format!("results: {} succeeded, {} failed", own.succeeded, own.failed)),
-    );
+    lines.extend(summary.probe_request_count.map(|count| {
+        format!(
+            "the harness added {count} requests and {} transactions as probes",
+            summary.probe_transaction_count
+        )
+    }));
+    lines.extend(summary.executions.map(|own| {
+        let missing_count = transactions.completed.saturating_sub(own.succeeded + own.failed);
+        format!("results: {} succeeded, {} failed, {missing_count} timed out", own.succeeded, own.failed)
+    }));
     lines.extend(subscribers.rounds.map(|rounds| {
         format!(
             "{} subscribers: {} rounds scheduled, {} timed out, {} reconnections",

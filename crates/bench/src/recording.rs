@@ -29,6 +29,8 @@ pub struct Recording {
     /// Ordered by host, and then by age.
     pub(crate) histories: Vec<History>,
     pub(crate) membership: Membership,
+    /// By how much the steps of the hosts' clocks may falsify the difference of two recorded times.
+    pub(crate) time_error_us: i64,
     faults: AppliedFaults,
     epoch_starts: OnceLock<Vec<(i64, Epoch)>>,
     transactions: OnceLock<Vec<RecordedTransaction>>,
@@ -96,7 +98,9 @@ impl Recording {
         let plan = Arc::new(Plan::new(first.scenario.clone(), first.hosts.clone())?);
         let (validator_count, node_count) = (first.genesis.validators.len(), plan.get_node_count());
         let is_valid = |event: &Event| match event {
-            Event::FaultStarted { targets, .. } => targets.iter().all(|&node| (node as usize) < node_count),
+            Event::FaultStarted { targets: nodes, .. } | Event::PendingCatchUp { nodes, .. } => {
+                nodes.iter().all(|&node| (node as usize) < node_count)
+            }
             Event::Exit(exit) => (exit.validator as usize) < node_count,
             Event::Shutdown { validator, .. }
             | Event::Disk { validator, .. }
@@ -125,6 +129,7 @@ impl Recording {
         let histories = remove_copies(histories)?;
         let faults = AppliedFaults::collect(&plan, &histories);
         Ok(Self {
+            time_error_us: compute_time_error_us(&histories),
             plan,
             histories,
             membership,
@@ -245,9 +250,8 @@ impl Recording {
 
     /// Iterates over `(host, time_us, step_us)` of each [`Event::ClockStep`].
     pub(crate) fn iter_clock_steps(&self) -> impl Iterator<Item = (usize, i64, i64)> {
-        self.iter_events().filter_map(|(host, event)| match *event {
-            Event::ClockStep { time_us, step_us } => Some((host, time_us, step_us)),
-            _ => None,
+        self.histories.iter().flat_map(|history| {
+            history.iter_clock_steps().map(|(time_us, step_us)| (history.header.host, time_us, step_us))
         })
     }
 
@@ -277,6 +281,7 @@ impl Recording {
             plan,
             histories,
             membership: self.membership.clone(),
+            time_error_us: 0,
             faults,
             epoch_starts: OnceLock::new(),
             transactions: OnceLock::new(),
@@ -340,6 +345,17 @@ impl Recording {
         }
         by_host.into_iter().flatten().collect()
     }
+}
+
+/// A difference involves two hosts, and the steps of one host add up.
+fn compute_time_error_us(histories: &[History]) -> i64 {
+    let hosts = histories.chunk_by(|left, right| left.header.host == right.header.host);
+    let mut errors_us = Vec::from_iter(hosts.map(|own| {
+        let steps = own.iter().flat_map(History::iter_clock_steps);
+        steps.map(|(_, step_us)| step_us.saturating_abs()).fold(0, i64::saturating_add)
+    }));
+    errors_us.sort_unstable();
+    errors_us.into_iter().rev().take(2).fold(0, i64::saturating_add)
 }
 
 /// Returns the proofs that all hosts recorded, by ascending epoch.

@@ -118,14 +118,14 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
                 faults: validator.faults.clone(),
             },
             application: build_application(index),
-            archives: archives.clone(),
+            archives: spec.resolve_urls(&validator.region, &archives),
             ..NodeConfig::new(index, layout.genesis.chain_id, validator.listen_address)
         };
         let (keys, directory) = (&keys[index as usize], local.config.with_file_name(""));
         match shares.get(index as usize) {
             Some(share) => install_validator(&directory, &config, &layout.genesis, keys, share.clone())?,
             None => {
-                let upstreams = validator.upstreams.clone();
+                let upstreams = spec.resolve_urls(&validator.region, &validator.upstreams);
                 let config = NodeConfig { index: None, share_key: None, upstreams, ..config };
                 install_joiner(&directory, &config, &layout.genesis, keys)?
             }
@@ -150,8 +150,11 @@ pub fn prepare(directory: &Path, spec: &ClusterSpec, local_indices: &[u32]) -> R
             genesis: Path::new("../..").join(GENESIS_FILE),
             api: ApiConfig { address: follower.api_address, limits: limits.clone(), ..ApiConfig::default() },
             application: build_application(index),
-            archives: if is_archive { Vec::new() } else { archives.clone() },
-            ..NodeConfig::for_follower(layout.genesis.chain_id, follower.upstreams.clone())
+            archives: if is_archive { Vec::new() } else { spec.resolve_urls(&follower.region, &archives) },
+            ..NodeConfig::for_follower(
+                layout.genesis.chain_id,
+                spec.resolve_urls(&follower.region, &follower.upstreams),
+            )
         };
         install_follower(&local.config.with_file_name(""), &config)?;
         if is_archive {

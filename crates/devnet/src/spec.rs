@@ -1,7 +1,7 @@
 //! The description of a development cluster.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     net::{Ipv4Addr, SocketAddr},
     time::SystemTime,
 };
@@ -45,6 +45,9 @@ pub struct ClusterSpec {
     /// This many followers, the last ones, are archives. Every other node lists them.
     #[serde(default)]
     pub archive_count: usize,
+    /// By region and by the URL of an upstream or archive: the URL through which the region's nodes reach it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub proxy_urls: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -146,6 +149,7 @@ impl ClusterSpec {
             application: None,
             retain_blocks: None,
             archive_count: 0,
+            proxy_urls: BTreeMap::new(),
         }
     }
 
@@ -201,6 +205,23 @@ impl ClusterSpec {
             let upstreams = self.select_upstreams(&region, turn, api_urls);
             self.followers.push(FollowerSpec { region, api_address, api_url: api_url.clone(), upstreams });
         }
+    }
+
+    /// Iterates over the URLs of the upstreams of the node with `index`, and of the archives.
+    pub fn iter_followed_urls(&self, index: u32) -> impl Iterator<Item = &String> {
+        let upstreams = match (index as usize).checked_sub(self.validators.len()) {
+            None => &self.validators[index as usize].upstreams,
+            Some(offset) => &self.followers[offset].upstreams,
+        };
+        upstreams
+            .iter()
+            .chain(self.followers.iter().rev().take(self.archive_count).map(|archive| &archive.api_url))
+    }
+
+    /// Returns `urls` as the nodes of `region` reach them.
+    pub(crate) fn resolve_urls(&self, region: &str, urls: &[String]) -> Vec<String> {
+        let find_proxy = |url| self.proxy_urls.get(region)?.get(url);
+        urls.iter().map(|url| find_proxy(url).unwrap_or(url).clone()).collect()
     }
 
     fn list_regions(&self) -> Vec<String> {

@@ -41,6 +41,8 @@ pub struct Summary {
     /// The harness's own accepted transactions in the measured window, which show whether a node loses one. They add to the load.
     #[serde(default)]
     pub probe_transaction_count: usize,
+    /// Its other probes in that window, each one request. `None` in a summary of version 0.5.0 or earlier.
+    pub probe_request_count: Option<usize>,
     /// `None` without an application.
     pub executions: Option<Executions>,
     /// The part of `transactions` that each of the scenario's named senders sent.

@@ -24,6 +24,7 @@ use crate::{
     output_directory::OutputDirectory,
     recording::Recording,
     scenario::Scenario,
+    time::convert_to_us,
 };
 
 /// Returns all results, with the violated promises and the outcome of each expectation.
@@ -36,6 +37,7 @@ pub fn summarize(recording: &Recording) -> Summary {
     let usage = resources::ClusterUsage::new(recording, streams.count_full_blocks());
     let hosts = resources::summarize_hosts(recording);
     let transactions = transactions::TransactionAnalysis::new(recording);
+    let window_us = 0..convert_to_us(scenario.duration_s);
     let mut summary = Summary {
         name: scenario.name.clone(),
         chain_id: Some(genesis.chain_id),
@@ -64,6 +66,9 @@ pub fn summarize(recording: &Recording) -> Summary {
         }),
         transactions: transactions.summarize_all(),
         probe_transaction_count: transactions.count_probes(),
+        probe_request_count: Some(
+            recording.iter_probes().filter(|probe| window_us.contains(&probe.sent_us)).count(),
+        ),
         executions: transactions.summarize_executions(),
         named_senders: transactions.summarize_named_senders(),
         batches: batches::summarize_batches(recording, &streams),

@@ -82,7 +82,9 @@ fn may_cause_loss(recording: &Recording, fault: &PlannedFault, node: u32, lifeti
         may_accept && !recording.is_member_during(node, &(recent_us..lifetime_us.end))
     };
     is_disruptive
-        && span.overlaps(&(lifetime_us.start..lifetime_us.end.saturating_add(FAULT_MARGIN_US)))
+        && span.overlaps(
+            &(lifetime_us.start..lifetime_us.end.saturating_add(FAULT_MARGIN_US + recording.time_error_us)),
+        )
         && (fault.targets.contains(&node) || is_one_way || may_hit_upstream())
 }
 
@@ -131,5 +133,23 @@ pub(super) fn check_acceptances(recording: &Recording, violations: &mut Violatio
              kept running ({count} in all)"
         );
         violations.add("transactions", message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acceptance_outlasts_the_next_slot_at_any_interval() {
+        for block_interval_ms in [10, 500, 10_000, 60_000] {
+            let lifetime_us =
+                compute_acceptance_lifetime_us(&Scenario { block_interval_ms, ..Scenario::default() });
+            let expected_range = block_interval_ms * 1900..tiercert_types::MAX_SUBMISSION_EXPIRY_MS * 1000;
+            assert!(
+                expected_range.contains(&(lifetime_us as u64)),
+                "{lifetime_us} µs at {block_interval_ms} ms"
+            );
+        }
     }
 }

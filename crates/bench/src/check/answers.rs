@@ -18,7 +18,7 @@ use crate::{
 const CLOCK_TOLERANCE_US: i64 = 3_000_000;
 
 /// In `serial` mode, the levels above preliminary fall behind by design.
-pub(super) fn is_level_bounded(scenario: &Scenario, level: Level) -> bool {
+pub(crate) fn is_level_bounded(scenario: &Scenario, level: Level) -> bool {
     level == Level::Preliminary || scenario.combine.mode != CombineMode::Serial
 }
 
@@ -40,7 +40,8 @@ pub(super) fn get_node_limit_us(recording: &Recording, node: u32, level: Level, 
     let follower_limit_us = compute_bound_us(scenario, Level::Saved);
     let is_member = recording.is_member_during(node, &(time_us.saturating_sub(follower_limit_us)..time_us));
     let limit_us = get_staleness_limit_us(scenario, level);
-    if is_member { limit_us } else { limit_us.max(follower_limit_us) }
+    let limit_us = if is_member { limit_us } else { limit_us.max(follower_limit_us) };
+    limit_us.saturating_add(recording.time_error_us)
 }
 
 /// For each level and height, when the first observer saw it.

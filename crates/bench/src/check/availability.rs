@@ -86,7 +86,7 @@ pub(crate) fn describe_crash(validator: u32, status: &str, time: &str) -> Option
 pub(super) fn get_stall_limit_us(recording: &Recording) -> i64 {
     let scenario = &recording.plan.scenario;
     let limit_us = (scenario.deadline_ms.max(MIN_STALL_LIMIT_MS) + scenario.block_interval_ms) as i64 * 1000;
-    limit_us.max(get_staleness_limit_us(scenario, Level::Preliminary))
+    limit_us.max(get_staleness_limit_us(scenario, Level::Preliminary)).saturating_add(recording.time_error_us)
 }
 
 /// Returns when an observer first saw each block at `level`, by the time of its slot.
@@ -160,6 +160,28 @@ fn list_last_gaps(recording: &Recording, last_observation_us: i64) -> Vec<Range<
     gaps
 }
 
+/// Whether the block before `gap` may be the last of its epoch, and lacked a full certificate throughout. The next epoch
+/// starts only with that, for which `serial` mode has no bound.
+fn awaits_serial_handover(recording: &Recording, gap: &Range<i64>) -> bool {
+    let earlier = recording
+        .iter_observations()
+        .filter(|observation| recording.get_slot_time_us(observation.finality.header.slot) <= gap.start);
+    let Some(last) =
+        earlier.map(|observation| &observation.finality.header).max_by_key(|header| header.height)
+    else {
+        return false;
+    };
+    let is_approved = |(_, event): (usize, &Event)| matches!(*event, Event::Approvals { epoch, time_us } if epoch > last.get_epoch() && time_us < gap.start);
+    let latest_us = gap.end.saturating_sub(get_stall_limit_us(recording));
+    !is_level_bounded(&recording.plan.scenario, Level::Full)
+        && recording.iter_events().any(is_approved)
+        && !recording.iter_observations().any(|observation| {
+            observation.level == Level::Full
+                && observation.finality.header.height == last.height
+                && observation.time_us < latest_us
+        })
+}
+
 /// Reports the halts of the lowest level that has one.
 pub(super) fn check_progress(recording: &Recording, violations: &mut Violations) {
     let quorum_spans = Phases::from_possible_faults(recording).list_quorum_spans();
@@ -169,7 +191,10 @@ pub(super) fn check_progress(recording: &Recording, violations: &mut Violations)
                 let (start_us, end_us) =
                     (gap.start.max(span.start_us), gap.end.min(span.end_us.unwrap_or(i64::MAX)));
                 let allowance_us = if span.start_us > gap.start { RECOVERY_ALLOWANCE_US } else { 0 };
-                if end_us.saturating_sub(start_us) > get_stall_limit_us(recording) + allowance_us {
+                if end_us.saturating_sub(start_us)
+                    > get_stall_limit_us(recording).saturating_add(allowance_us)
+                    && !awaits_serial_handover(recording, &gap)
+                {
                     let [start, end] = [start_us, end_us].map(format_time);
                     let message = format!(
                         "the chain halted: no block reached level {level} from {start} to {end}, although no \

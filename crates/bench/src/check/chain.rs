@@ -108,8 +108,8 @@ pub(super) fn check_rosters(recording: &Recording, violations: &mut Violations) 
 
 /// Whether the observed block was final before the clocks of t voters allowed its slot.
 fn is_premature(recording: &Recording, observation: &Observation) -> bool {
-    let lead_us =
-        recording.get_slot_time_us(observation.finality.header.slot).saturating_sub(observation.time_us);
+    let latest_us = observation.time_us.saturating_add(recording.time_error_us);
+    let lead_us = recording.get_slot_time_us(observation.finality.header.slot).saturating_sub(latest_us);
     lead_us > SLOT_TOLERANCE_US
         && lead_us - SLOT_TOLERANCE_US > compute_quorum_lead_us(recording, observation)
 }

@@ -6,7 +6,10 @@ use tiercert_report::results::Violation;
 use tiercert_types::Epoch;
 
 use super::violations::format_time;
-use crate::{history::Observation, plan::PlannedFault, recording::Recording, scenario::FaultKind};
+use crate::{
+    connectivity::MAX_CLOCK_ERROR_US, history::Observation, plan::PlannedFault, recording::Recording,
+    scenario::FaultKind,
+};
 
 /// A voter accepts a slot that is this far ahead of its clock.
 pub(super) const SLOT_TOLERANCE_US: i64 = 25_000;
@@ -49,15 +52,21 @@ pub(super) fn find_valid_end_us(recording: &Recording) -> Option<i64> {
     recording.iter_clock_steps().map(|(_, time_us, step_us)| time_us.saturating_add(step_us.min(0))).min()
 }
 
-/// Returns P5 if a step of a host's clock has ended the checks that compare times.
+/// Whether the steps of the hosts' clocks are so small that every validator must serve in spite of them.
+pub(super) fn has_usable_times(recording: &Recording) -> bool {
+    recording.time_error_us <= MAX_CLOCK_ERROR_US
+}
+
+/// Returns P5 if steps of the hosts' clocks have ended the checks that compare times.
 pub(super) fn find_unverified_times(recording: &Recording) -> Option<Violation> {
-    let (host, time_us, step_us) = recording.iter_clock_steps().next()?;
+    let steps = recording.iter_clock_steps().filter(|_| !has_usable_times(recording));
+    let (host, time_us, step_us) = steps.max_by_key(|(_, _, step_us)| step_us.unsigned_abs())?;
     let [time, step, end] = [time_us, step_us, find_valid_end_us(recording)?].map(format_time);
     Some(Violation {
         promise: "P5".into(),
         message: format!(
-            "the clock of host {host} was stepped by {step} at {time}, so refusals, halts, slot times, stale \
-             answers and store votes were not judged from {end} on"
+            "the clock of host {host} was stepped by {step} at {time}, so refusals, halts, slot times and \
+             stale answers were not judged from {end} on"
         ),
     })
 }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use tiercert_client::Height;
 use tiercert_report::results::Violation;
-use tiercert_types::Level;
+use tiercert_types::{Level, SavedCertificate};
 
 use super::violations::{Violations, format_time};
 use crate::{
@@ -12,6 +12,10 @@ use crate::{
     recording::Recording,
     scenario::FaultKind,
 };
+
+/// From the last recorded event of a host until its validators can vote again, after an audit and a restart. It covers the
+/// second by which the histories of hosts that lose power together can differ.
+const MIN_DOWNTIME_US: i64 = 1_500_000;
 
 /// The disks that hold the highest block that an observer saw as saved, among the validators of that certificate's epoch.
 pub(crate) struct SavedDisks {
@@ -130,15 +134,52 @@ pub(super) fn check_holders(recording: &Recording, violations: &mut Violations) 
     }
 }
 
+/// A saved certificate that an observer has verified.
+struct SeenCertificate<'a> {
+    certificate: &'a SavedCertificate,
+    slot_time_us: i64,
+    /// The observer had it no later than this, whatever the clocks did.
+    latest_time_us: i64,
+}
+
+fn iter_certificates<'a>(
+    recording: &'a Recording,
+    history: &'a History,
+) -> impl Iterator<Item = SeenCertificate<'a>> {
+    // A process that ran from the start and recorded no step has exact times, even if a later one has not.
+    let is_exact = !history.header.has_joined_late && history.iter_clock_steps().next().is_none();
+    let error_us = if is_exact { 0 } else { recording.time_error_us };
+    history.events.iter().filter_map(move |event| {
+        let Event::Observation(observation) = event else { return None };
+        Some(SeenCertificate {
+            certificate: observation.finality.saved.as_ref()?,
+            slot_time_us: recording.get_slot_time_us(observation.finality.header.slot),
+            latest_time_us: observation.time_us.saturating_add(error_us),
+        })
+    })
+}
+
+/// Returns a time before which the validators of `host` had not voted again, if its clock showed `join_time_us` when it
+/// rejoined. A clock may be wrong by any amount after a power loss, but the end of the first process is known.
+fn find_earliest_rejoin_us(recording: &Recording, host: usize, join_time_us: i64) -> i64 {
+    let exact_histories = recording.histories.iter().filter(|history| {
+        recording.time_error_us > 0
+            && history.header.host == host
+            && !history.header.has_joined_late
+            && history.iter_clock_steps().next().is_none()
+    });
+    let end_times_us = exact_histories.filter_map(History::find_last_time_us);
+    (end_times_us.map(|time_us| time_us.saturating_add(MIN_DOWNTIME_US)))
+        .fold(join_time_us.saturating_sub(recording.time_error_us), i64::max)
+}
+
 /// Each signer of a saved certificate had its height on disk when it was killed, before its host rejoined, and at
 /// the end.
 pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violations) {
-    let certificates = recording
-        .iter_observations()
-        .filter_map(|observation| Some((observation.finality.saved.as_ref()?, observation)));
-    let mut certificates = Vec::from_iter(certificates);
-    certificates.sort_by_key(|(certificate, _)| Reverse(certificate.height));
-    let faults = recording.get_fault_parts();
+    let mut certificates =
+        Vec::from_iter(recording.histories.iter().flat_map(|history| iter_certificates(recording, history)));
+    certificates.sort_by_key(|seen| Reverse(seen.certificate.height));
+    let (faults, error_us) = (recording.get_fault_parts(), recording.time_error_us);
     for DiskAudit { validator, tip, kill_time_us, join_time_us } in list_audits(recording) {
         let own_faults =
             || faults.iter().map(|(_, fault)| fault).filter(|fault| fault.targets.contains(&validator));
@@ -161,17 +202,20 @@ pub(super) fn check_store_votes(recording: &Recording, violations: &mut Violatio
             .chain(join_time_us)
             .max();
         let restart_us = kill_time_us.and_then(|time_us| recording.find_restart_us(validator, time_us));
-        let restart_us = restart_us.into_iter().chain(rejoin_us).min();
+        let restart_us = restart_us.map(|time_us| time_us.saturating_sub(error_us));
+        let earliest_rejoin_us = rejoin_us.map(|time_us| find_earliest_rejoin_us(recording, host, time_us));
+        let restart_us = restart_us.into_iter().chain(earliest_rejoin_us).min();
         let sets = recording.membership.iter_sets();
         let indices =
             BTreeMap::from_iter(sets.filter_map(|(epoch, set)| Some((epoch, set.find_index(validator)?))));
-        let mut above_tip = certificates.iter().take_while(|(certificate, _)| certificate.height > tip);
-        let contradiction = above_tip.find(|(certificate, observation)| {
-            indices.get(&certificate.epoch).is_some_and(|&index| certificate.signers.contains(index))
-                && Some(recording.get_slot_time_us(observation.finality.header.slot)) > last_loss_us
-                && restart_us.is_none_or(|restart_us| observation.time_us < restart_us)
-        });
-        if let Some((certificate, _)) = contradiction {
+        let mut above_tip = certificates.iter().take_while(|seen| seen.certificate.height > tip);
+        let contradiction =
+            above_tip.find(|SeenCertificate { certificate, slot_time_us, latest_time_us }| {
+                indices.get(&certificate.epoch).is_some_and(|&index| certificate.signers.contains(index))
+                    && Some(slot_time_us.saturating_sub(error_us)) > last_loss_us
+                    && restart_us.is_none_or(|restart_us| *latest_time_us < restart_us)
+            });
+        if let Some(SeenCertificate { certificate, .. }) = contradiction {
             let moment = match (kill_time_us, rejoin_us) {
                 (Some(time_us), _) => format!("at its kill at {}", format_time(time_us)),
                 (None, Some(time_us)) => format!("before its host rejoined at {}", format_time(time_us)),

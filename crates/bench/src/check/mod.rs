@@ -10,14 +10,16 @@
 //!
 //! | Condition | What is not judged |
 //! |---|---|
-//! | `serial` mode | Staleness and halts at the levels full and saved |
+//! | `serial` mode | Staleness and halts at the levels full and saved. During a change, the wait for the full certificate of the last block |
 //! | `clock_skew` | The times of slots, by the offset that t validators are ahead. A jump of the slots is neither an outage nor a halt |
 //! | A partition for whose `role` the hosts found different targets | Refusals and halts, since only some of its links are cut. P5 is then unverified |
 //! | A fault that a paused harness applies late | Halts, until that host has ended the fault |
 //! | A pause of the harness of 1 s or more | Halts during it, with packet emulation only. After the last block of an unfinished run, the times between the pauses are judged separately |
 //! | In the lifetime of an accepted transaction: a 429, an outage, or a fault of its node or of a possible upstream | The loss of that transaction |
 //! | `damage_disk` | Store votes for the blocks that it damaged, unless their validator knows of the damage. That disk is not among the f+1 |
-//! | A step of a host's clock, or of its correction beyond the error bounds, such as a late first one | Refusals, halts, the times of slots, stale answers and store votes, from the lower of the two clock readings on. P5 is then unverified, and no limit is met |
+//! | A step of a host's clock, or of its correction beyond the error bounds, such as a late first one | From the lower of the two clock readings on, whatever the size of the steps could explain. No limit is met |
+//! | Such steps of over 1 s in all, on any two hosts | From then on, refusals, halts, the times of slots and stale answers. P5 is then unverified. P4 is still judged |
+//! | At the end, a fault that keeps a node from a quorum or gives it a wrong clock | Its results, and its catch-up unless it had the time of a halt for that |
 //! | An unsynchronized host | Blocks that its observers see before their slots. P3 is then unverified |
 //! | An emulated link with over 10% loss, or over 1 s of `extra_delay_ms` | Halts, as if the link were cut |
 //! | An incomplete host | Halts after the end of its first history, as if its validators were down |
@@ -28,6 +30,7 @@ mod availability;
 mod chain;
 mod clocks;
 mod disks;
+mod outcomes;
 mod refusals;
 mod transactions;
 mod violations;
@@ -37,44 +40,59 @@ use tiercert_report::results::Violation;
 use self::violations::Violations;
 use crate::recording::Recording;
 pub(crate) use acceptances::compute_acceptance_lifetime_us;
+pub(crate) use answers::is_level_bounded;
 pub(crate) use availability::describe_crash;
 pub(crate) use disks::SavedDisks;
 
 type Check = fn(&Recording, &mut Violations);
 
+/// How a check treats steps of the hosts' clocks. One that compares times judges those before the first step exactly, and
+/// then the whole run with [`Recording::time_error_us`] as a margin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Timing {
+    /// It compares no times.
+    Independent,
+    /// Larger steps also disturb the validators, so it then omits the whole run.
+    SmallStep,
+    AnyStep,
+}
+
 /// Returns the first violations that each check finds.
 pub fn check_promises(recording: &Recording) -> Vec<Violation> {
-    // The checks that compare times end at the first step of a host's clock.
     let truncated = clocks::find_valid_end_us(recording).map(|end_us| recording.truncate_at(end_us));
-    let timed = truncated.as_ref().unwrap_or(recording);
-    let checks: [(Check, &Recording); _] = [
-        (chain::check_certificates, recording),
-        (chain::check_agreement, recording),
-        (chain::check_order, recording),
-        (chain::check_rosters, recording),
-        (chain::check_slot_times, timed),
-        (disks::check_holders, recording),
-        (disks::check_store_votes, timed),
-        (disks::check_followers, recording),
-        (disks::check_pruning, recording),
-        (refusals::check_outages, timed),
-        (refusals::check_cut_off_validators, timed),
-        (refusals::check_unplanned_outages, timed),
-        (answers::check_latest, timed),
-        (answers::check_requested_heights, recording),
-        (answers::check_negative_answers, timed),
-        (answers::check_rejections, timed),
-        (transactions::check_accounting, recording),
-        (transactions::check_uniqueness, recording),
-        (transactions::check_positions, recording),
-        (acceptances::check_acceptances, timed),
-        (availability::check_exits, recording),
-        (availability::check_applications, recording),
-        (availability::check_progress, timed),
+    let checks: [(Check, Timing); _] = [
+        (chain::check_certificates, Timing::Independent),
+        (chain::check_agreement, Timing::Independent),
+        (chain::check_order, Timing::Independent),
+        (chain::check_rosters, Timing::Independent),
+        (chain::check_slot_times, Timing::SmallStep),
+        (disks::check_holders, Timing::Independent),
+        (disks::check_store_votes, Timing::AnyStep),
+        (disks::check_followers, Timing::Independent),
+        (disks::check_pruning, Timing::Independent),
+        (refusals::check_outages, Timing::SmallStep),
+        (refusals::check_cut_off_validators, Timing::SmallStep),
+        (refusals::check_unplanned_outages, Timing::SmallStep),
+        (answers::check_latest, Timing::SmallStep),
+        (answers::check_requested_heights, Timing::Independent),
+        (answers::check_negative_answers, Timing::SmallStep),
+        (answers::check_rejections, Timing::SmallStep),
+        (transactions::check_accounting, Timing::Independent),
+        (transactions::check_uniqueness, Timing::Independent),
+        (transactions::check_positions, Timing::Independent),
+        (acceptances::check_acceptances, Timing::SmallStep),
+        (availability::check_exits, Timing::Independent),
+        (availability::check_applications, Timing::Independent),
+        (availability::check_progress, Timing::SmallStep),
     ];
-    let violations = checks.iter().flat_map(|(check, recording)| {
+    let violations = checks.iter().flat_map(|&(check, timing)| {
         let mut violations = Violations::default();
-        check(recording, &mut violations);
+        if let Some(truncated) = truncated.as_ref().filter(|_| timing != Timing::Independent) {
+            check(truncated, &mut violations);
+        }
+        if violations.0.is_empty() && (timing != Timing::SmallStep || clocks::has_usable_times(recording)) {
+            check(recording, &mut violations);
+        }
         violations.0
     });
     violations.collect()
@@ -88,5 +106,6 @@ pub fn list_unverified_promises(recording: &Recording) -> Vec<Violation> {
         .chain(clocks::find_unverified_times(recording))
         .chain(chain::find_unverified_slot_time(recording))
         .chain(acceptances::find_unverified_acceptances(recording))
+        .chain(outcomes::iter_missing_outcomes(recording))
         .collect()
 }

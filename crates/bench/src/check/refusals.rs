@@ -25,10 +25,10 @@ pub(super) fn check_outages(recording: &Recording, violations: &mut Violations) 
     for outage in Phases::from_certain_faults(recording).list_outages() {
         for observation in recording.iter_observations() {
             let slot_time_us = recording.get_slot_time_us(observation.finality.header.slot);
-            if outage.contains(observation.time_us)
-                && outage.precedes_slot(
-                    slot_time_us.saturating_sub(compute_quorum_lead_us(recording, observation)),
-                )
+            let lead_us =
+                compute_quorum_lead_us(recording, observation).saturating_add(recording.time_error_us);
+            if outage.shorten_end(recording.time_error_us).contains(observation.time_us)
+                && outage.precedes_slot(slot_time_us.saturating_sub(lead_us))
             {
                 let (block, start) = (describe_observation(observation), format_time(outage.start_us));
                 violations.add("P5", format!("{block} became final without a quorum since {start}"));
@@ -44,7 +44,10 @@ pub(super) fn check_cut_off_validators(recording: &Recording, violations: &mut V
     for (validator, probes) in group_probes(recording) {
         for span in phases.list_cut_off_spans(validator) {
             let limit_us = get_node_limit_us(recording, validator, Level::Preliminary, span.start_us);
-            let judged = Span { start_us: span.start_us.saturating_add(limit_us + 1), ..span };
+            let judged = Span {
+                start_us: span.start_us.saturating_add(limit_us + 1),
+                ..span.shorten_end(recording.time_error_us)
+            };
             let late_probes = select_probes(&probes, judged);
             let cause = format!("without a quorum since {}", format_time(span.start_us));
             for defect in list_services(&late_probes).chain(find_silence(&late_probes)) {

@@ -99,6 +99,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn backup_copies_subdirectories() {
+        let directory = tempfile::tempdir().unwrap();
+        let [source, destination] = ["data", "backup"].map(|name| directory.path().join(name));
+        fs::create_dir_all(source.join("ceremony")).unwrap();
+        fs::write(source.join("ceremony/block"), "content").unwrap();
+        copy_directory(&source, &destination).unwrap();
+        assert_eq!(fs::read_to_string(destination.join("ceremony/block")).unwrap(), "content");
+    }
+
+    #[test]
     fn every_recent_block_below_the_tip_is_damaged_whether_or_not_it_is_empty() {
         let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
         let (path, chain_id) = (&directory.path().join("data"), chain.genesis.chain_id);

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use tiercert_config::{GENESIS_FILE, install_keys, read_genesis, write_roster};
@@ -19,7 +19,11 @@ use super::{
     RunOptions, Session, TICK, compute_run_id, derive_cluster_seed,
     setup::{ClusterDirectory, Endpoints},
 };
-use crate::{error::InputError, plan::Plan, scenario::Scenario};
+use crate::{
+    error::InputError,
+    plan::Plan,
+    scenario::{Expect, Fault, Scenario},
+};
 
 const ROSTER_FILE: &str = "roster.toml";
 const LOG_FILE: &str = "dkg.log";
@@ -60,11 +64,7 @@ fn measure_dkg(
     scenario: &Scenario,
     options: &RunOptions,
 ) -> anyhow::Result<DkgResult> {
-    let Scenario { changes, followers, application, network, .. } = scenario;
-    ensure!(
-        changes.is_empty() && *followers == 0 && application.is_none() && !network.is_emulated(),
-        InputError("`bench dkg` supports no changes, followers, application or emulated packets".into())
-    );
+    check_supported_keys(scenario)?;
     let (plan, host) = (Plan::new(scenario.clone(), session.list_hosts())?, session.get_host());
     let share_width = session.select_share_width(scenario);
     let share_width = session.agree_on_maximum(share_width)?;
@@ -125,6 +125,35 @@ fn measure_dkg(
     session.wait_for_hosts()?;
     let (validators, absent_count) = (scenario.validators, scenario.validators - present_count);
     Ok(DkgResult { validators, absent_count, share_width, chain_id, duration_s })
+}
+
+/// Refuses a scenario with a key that would have no effect or no outcome.
+fn check_supported_keys(scenario: &Scenario) -> anyhow::Result<()> {
+    let Scenario { changes, application, network, expect, faults, .. } = scenario;
+    ensure!(
+        changes.is_empty()
+            && scenario.count_keyless_nodes() == 0
+            && application.is_none()
+            && !network.is_emulated(),
+        InputError(
+            "`bench dkg` supports no changes, followers, archives, application or emulated packets".into()
+        )
+    );
+    ensure!(
+        *expect == Expect::default(),
+        InputError(
+            "key `expect`: `bench dkg` measures none of these limits. Pass --set 'expect={}' to drop them"
+                .into()
+        )
+    );
+    let is_absence =
+        |fault: &Fault| fault.kind.halts_process() && fault.at_s.is_none() && fault.duration_s.is_none();
+    if let Some(index) = faults.iter().position(|fault| !is_absence(fault)) {
+        bail!(InputError(format!(
+            "key `faults[{index}]`: `bench dkg` applies only faults that halt their targets, without `at_s` and `duration_s`"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns what the dealings occupy in one validator's log.

@@ -92,7 +92,7 @@ fn run_timeline(
     }
     timeline.supervise_validators()?;
     timeline.collect_traces(true);
-    timeline.record_applications();
+    timeline.record_final_states();
     timeline.wait_for_audits()?;
     report_progress(context, &observers);
     context.recorder.record(Event::Subscribers(Box::new(subscribers.get_record())));
@@ -105,12 +105,36 @@ fn report_progress(context: &Context, observers: &Observers) {
     let age = observers.get_slot_time_us(Level::Full).map_or(String::new(), |slot_time_us| {
         format!(", the last full block's slot was {:.1} s ago", convert_to_seconds(time_us - slot_time_us))
     });
-    tracing::info!("{:.0} of {} s{age}", convert_to_seconds(time_us), context.plan.scenario.duration_s);
+    tracing::info!(
+        "{}{age}",
+        describe_progress(convert_to_seconds(time_us), context.plan.scenario.duration_s)
+    );
     record_clock(context);
+}
+
+fn describe_progress(time_s: f64, duration_s: f64) -> String {
+    if time_s < 0.0 {
+        format!("{:.0} s before the measured window", -time_s)
+    } else if time_s < duration_s {
+        format!("{} of {duration_s} s", time_s.floor())
+    } else {
+        format!("{:.0} s after the measured window", time_s - duration_s)
+    }
 }
 
 fn record_clock(context: &Context) {
     if let Some(Sample { offset_us, round_trip_us, .. }) = context.clock.get_sample() {
         context.recorder.record(Event::Clock { offset_us, round_trip_us });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn progress_stays_within_the_duration() {
+        let expected = ["2 s before the measured window", "7 of 8 s", "5 s after the measured window"];
+        assert_eq!([-2.0, 7.9, 13.0].map(|time_s| describe_progress(time_s, 8.0)), expected);
     }
 }

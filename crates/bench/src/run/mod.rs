@@ -9,6 +9,7 @@ mod dkg;
 pub(crate) mod emulation;
 mod fixed_start;
 mod kill_audit;
+mod link_proxies;
 mod load;
 mod load_partition;
 mod measurement;
@@ -43,6 +44,7 @@ use tiercert_report::{
     write_run,
 };
 use tiercert_types::{Genesis, Hash};
+use tokio::runtime::Runtime;
 
 use self::{
     context::Context,
@@ -167,6 +169,7 @@ pub(crate) fn describe_failure(scenario: &Scenario, message: &str) -> Failure {
 /// A cluster whose files are written. The fields are dropped in order: the processes before their files and ports.
 struct PreparedRun {
     validators: Validators,
+    _link_proxies: Option<Runtime>,
     _directory: ClusterDirectory,
     endpoints: Endpoints,
     plan: Arc<Plan>,
@@ -217,6 +220,17 @@ impl PreparedRun {
         let join_time_us =
             late_us.filter(|&late_us| late_us > 0).map(|late_us| late_us - convert_to_us(scenario.warmup_s));
         directory.check_capacity(&plan, host, share_width)?;
+        let link_proxies = (endpoints.proxy_port)
+            .map(|port| {
+                link_proxies::start_link_proxies(
+                    &plan,
+                    host,
+                    port,
+                    &endpoints.api_addresses,
+                    &mut endpoints.spec,
+                )
+            })
+            .transpose()?;
         let accounts = (!scenario.load.kind.is_random()).then(|| Accounts::new(&plan, host));
         let layout =
             directory.open_layout(&plan, &endpoints.spec, accounts.as_ref(), host, join_time_us.is_some())?;
@@ -231,6 +245,7 @@ impl PreparedRun {
             active_faults.map(|(fault, planned)| (fault, planned.targets.clone())).collect();
         Ok(Self {
             validators,
+            _link_proxies: link_proxies,
             _directory: directory,
             endpoints,
             plan,

@@ -18,7 +18,10 @@ use tiercert_devnet::{
 };
 use tiercert_types::{Hash, get_fault_bound};
 
-use super::{concurrency::map_concurrently, disk_faults::empty_directory, transfers::Accounts};
+use super::{
+    concurrency::map_concurrently, disk_faults::empty_directory, link_proxies::count_proxy_ports,
+    transfers::Accounts,
+};
 use crate::{coordination::Distribution, error::InputError, plan::Plan, scenario::FaultKind};
 
 /// What a block occupies besides its transactions: header, metadata, certificates, votes and padding.
@@ -42,6 +45,8 @@ pub(super) struct Endpoints {
     pub spec: ClusterSpec,
     /// The `host:port` of the API of each validator and follower.
     pub api_addresses: Vec<String>,
+    /// `None` unless the run needs the proxies that delay its followers' connections.
+    pub proxy_port: Option<u16>,
     _ports: Option<PortRange>,
 }
 
@@ -50,7 +55,10 @@ impl Endpoints {
         let validator_count = plan.iter_validators().len();
         let follower_offsets = 2 * validator_count..2 * validator_count + plan.iter_followers().len();
         let application_port_count = count_application_ports(plan);
-        let ports = PortRange::reserve(follower_offsets.end + application_port_count, base_port)?;
+        let (proxy_offset, proxy_port_count) =
+            (follower_offsets.end + application_port_count, count_proxy_ports(plan));
+        let ports = PortRange::reserve(proxy_offset + proxy_port_count, base_port)?;
+        let proxy_port = (proxy_port_count > 0).then(|| ports.get_port(proxy_offset));
         let application_port = (application_port_count > 0).then(|| ports.get_port(follower_offsets.end));
         let regions = plan.rosters.regions.iter().map(|&region| plan.scenario.regions[region].name.clone());
         let mut spec = plan.scenario.configure_cluster(ClusterSpec::new_local(regions.collect(), &ports));
@@ -60,7 +68,7 @@ impl Endpoints {
         let addresses = spec.validators.iter().map(|validator| validator.api_address);
         let addresses = addresses.chain(spec.followers.iter().map(|follower| follower.api_address));
         let api_addresses = addresses.map(|address| address.to_string()).collect();
-        Ok(Self { spec, api_addresses, _ports: Some(ports) })
+        Ok(Self { spec, api_addresses, proxy_port, _ports: Some(ports) })
     }
 
     /// Returns a validator's address on each other host, or else the address at which validator 0 reaches another.
@@ -113,14 +121,15 @@ impl Endpoints {
         spec.add_followers(follower_addresses, &api_addresses);
         let (last_port, port_count) = (last_ports[distribution.host], count_application_ports(plan));
         ensure!(
-            usize::from(last_port) + port_count <= usize::from(u16::MAX),
+            usize::from(last_port) + port_count + count_proxy_ports(plan) <= usize::from(u16::MAX),
             InputError(format!(
-                "key `hosts[{}].base_port`: it leaves too few ports for the application",
+                "key `hosts[{}].base_port`: it leaves too few ports for the application and the proxies",
                 distribution.host
             ))
         );
         spec.application = build_application(plan, (port_count > 0).then(|| last_port + 1));
-        Ok(Self { spec, api_addresses, _ports: None })
+        let proxy_port = (count_proxy_ports(plan) > 0).then(|| last_port + port_count as u16 + 1);
+        Ok(Self { spec, api_addresses, proxy_port, _ports: None })
     }
 }
 

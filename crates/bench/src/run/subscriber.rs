@@ -7,6 +7,7 @@ use memchr::{memchr, memmem};
 use parking_lot::Mutex;
 use rand::RngExt;
 use serde::Deserialize;
+use tiercert_client::draw_refusal_delay;
 use tiercert_types::Slot;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -24,7 +25,9 @@ const SUCCESS_STATUS: &[u8; 12] = b"HTTP/1.1 200";
 /// Three heartbeats of a ready validator.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: usize = 2048;
-/// Connections are spread over this time, at the start and after a failure.
+/// A subscriber pauses between its attempts as the client library does with this many endpoints.
+const ENDPOINT_COUNT: usize = 3;
+/// The first connections are spread over this time.
 const MAX_CONNECT_DELAY_MS: u64 = 1000;
 /// A subscriber that uses another region waits this long before each attempt to return to its own.
 const RETURN_INTERVAL: Duration = Duration::from_secs(2);
@@ -97,8 +100,8 @@ impl Subscriber {
         let context = self.context.clone();
         let regions = [vec![self.region], context.plan.list_remote_regions(self.region)].concat();
         let mut failure_count = 0;
+        sleep(draw_connect_delay()).await;
         loop {
-            sleep(draw_connect_delay()).await;
             let first_height = self.next_height;
             let Err(error) = self.follow_finality(validator).await;
             tracing::trace!(validator, %error, "a subscriber's stream failed");
@@ -108,6 +111,7 @@ impl Subscriber {
             }
             validator = draw_validator(&context, regions[failure_count % regions.len()]);
             failure_count += 1;
+            sleep(draw_refusal_delay(failure_count as u32, ENDPOINT_COUNT)).await;
         }
     }
 

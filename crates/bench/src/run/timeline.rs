@@ -137,12 +137,18 @@ impl<'a> Timeline<'a> {
         self.steps.last().map_or(i64::MAX, |(time_us, _)| *time_us)
     }
 
-    /// Whether the readings are complete, and no target of a fault is still expected to catch up.
+    /// Whether the readings are complete, no target of a fault is still expected to catch up, and no result is pending.
     pub fn is_settled(&self) -> bool {
         let last_deadline_us = self.context.plan.scenario.get_last_deadline_us();
         let is_optional =
             |&(time_us, step): &(i64, Step)| step == Step::CollectTraces || time_us > last_deadline_us;
-        self.steps.iter().all(is_optional) && self.monitor.is_caught_up()
+        self.steps.iter().all(is_optional)
+            && self.monitor.is_caught_up()
+            && self.list_pending_results().is_empty()
+    }
+
+    fn list_pending_results(&self) -> Vec<u32> {
+        self.monitor.list_unconfirmed_nodes(|| self.validators.list_serving())
     }
 
     pub fn run_due_steps(&mut self) -> anyhow::Result<()> {
@@ -217,7 +223,13 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    pub fn record_applications(&self) {
+    /// Records the state of the applications, and whatever the run has awaited in vain.
+    pub fn record_final_states(&self) {
+        self.monitor.record_pending_catch_ups();
+        let nodes = self.list_pending_results();
+        if !nodes.is_empty() {
+            self.context.recorder.record(Event::PendingResults(nodes));
+        }
         self.monitor.record_applications(&self.validators.list_responsive());
     }
 

@@ -24,14 +24,11 @@ use super::{
     concurrency::map_concurrently, network_meter::NetworkMeter, sampler::Sampler, system::read_process,
 };
 use crate::{
-    connectivity::{Connectivity, Effect},
+    connectivity::{Connectivity, Effect, MAX_CLOCK_ERROR_US},
     membership::Membership,
     plan::Plan,
     scenario::{Direction, Fault, FaultKind},
 };
-
-/// A validator whose clock is wrong by no more than this must serve as any other.
-const MAX_CLOCK_ERROR_US: i64 = 1_000_000;
 
 pub(super) struct Validators {
     pub cluster: Cluster,
@@ -91,6 +88,12 @@ impl Validators {
 
     pub fn list_responsive(&self) -> Vec<u32> {
         self.select_local(|validator| self.is_responsive(validator))
+    }
+
+    /// Returns the local nodes that no fault entitles to refuse requests.
+    pub fn list_serving(&self) -> Vec<u32> {
+        let flags = self.compute_connectivity().quorum_side_flags;
+        self.select_local(|node| flags[node as usize] && !self.has_wrong_clock(node))
     }
 
     /// Applies the active faults, and the exits on this host.

@@ -3,7 +3,7 @@
 use tiercert_bench::history::{Answer, Event, NetworkUsage, Request};
 use tiercert_report::results::EmulatorSummary;
 use tiercert_report::results::Summary;
-use tiercert_types::Level;
+use tiercert_types::{Epoch, Level};
 
 use crate::support::{Run, SLOT_US, summarize_histories};
 
@@ -58,6 +58,21 @@ fn only_serial_mode_is_exempt_and_only_above_level_preliminary() {
                 run.assert_violation("availability", "halted");
             }
         }
+    }
+}
+
+#[test]
+fn serial_mode_may_halt_only_while_a_change_awaits_a_full_certificate() {
+    for (mode, is_approved, is_full, is_excused) in [
+        ("serial", true, false, true),
+        ("serial", true, true, false),
+        ("serial", false, false, false),
+        ("batch", true, false, false),
+    ] {
+        let mut run = create_halted_run(&[&format!("combine.mode={mode}")]);
+        run.history.events.extend(is_approved.then_some(Event::Approvals { epoch: Epoch(1), time_us: -1 }));
+        run.remove_observations(|other| other.level > Level::Preliminary && !is_full);
+        assert_eq!(run.summarize().violations.is_empty(), is_excused, "{mode} {is_approved} {is_full}");
     }
 }
 

@@ -3,11 +3,13 @@
 mod answers;
 mod availability;
 mod changes;
+mod clock_steps;
 mod disks;
 mod epochs;
 mod exemptions;
 mod files;
 mod limits;
+mod outcomes;
 mod refusals;
 mod support;
 mod transaction_steps;

@@ -4,6 +4,8 @@ mod api;
 mod application;
 mod bench;
 mod bench_changes;
+mod bench_outcomes;
+mod bench_random;
 mod catch_up;
 mod ceremony;
 mod changes;

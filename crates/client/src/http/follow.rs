@@ -58,6 +58,12 @@ fn compute_refusal_delay(refusal_count: u32, endpoint_count: usize) -> Duration 
     FIRST_REFUSAL_DELAY.saturating_mul(2u32.saturating_pow(exponent)).min(max_delay)
 }
 
+/// Returns the pause of a [`Follower`] after `refusal_count` refusals without a delivery. The benchmark's subscribers use it.
+#[doc(hidden)]
+pub fn draw_refusal_delay(refusal_count: u32, endpoint_count: usize) -> Duration {
+    add_jitter(compute_refusal_delay(refusal_count, endpoint_count))
+}
+
 /// Returns half to one and a half times `delay`, since all subscribers of a validator lose their streams together.
 fn add_jitter(delay: Duration) -> Duration {
     delay.mul_f64(0.5 + RandomState::new().hash_one(()) as f64 / u64::MAX as f64)

@@ -33,7 +33,7 @@ pub use block_range::{BlockRange, BlockReader};
 pub use client::Client;
 pub use endpoints::{Endpoints, Served};
 pub use error::{EndpointError, Error, Failure};
-pub use follow::{FollowEvent, Follower, Start};
+pub use follow::{FollowEvent, Follower, Start, draw_refusal_delay};
 pub use options::Options;
 pub use outcome::Outcome;
 pub use submit::create_transaction;
