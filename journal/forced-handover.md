@@ -44,7 +44,7 @@ Running `propose` again after a late report was enough to get two.
 | Validators exchange the operators' choices, and vote once t agree (chosen) | See below |
 
 An *endorsement* is unsigned, repeated to all peers and replaceable, so the voting rule and its model are unchanged. It ends with the report's nonce: a restored copy may hold
-one that its operator has replaced. Faulty validators can still split the votes, by endorsing both blocks while operators move from one to the other.
+one that its operator has replaced. Faulty validators could still split the votes, which [confirmations](bug-faulty-validators-split-forced-handover.md) now prevent.
 
 ## Measured
 

@@ -51,7 +51,7 @@ pub enum ForceError {
     #[error("this validator has not reported in this epoch")]
     NotReported,
     #[error(
-        "t validators have endorsed the last block {0}, so this one has voted for it: all must approve that statement"
+        "t validators have endorsed the last block {0}, so some may have voted for it: all must approve that statement"
     )]
     OtherApproval(Hash),
 }

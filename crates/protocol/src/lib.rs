@@ -58,6 +58,7 @@ mod validator;
 
 pub use coding::{StripeLayout, StripeSet};
 pub use data::{Entry, Pool};
+pub use endorsements::CONFIRMED_MARKER;
 pub use forced_handover::ForceError;
 pub use identity::{ChainIdentity, EpochSource, NodeIdentity};
 pub use interface::{

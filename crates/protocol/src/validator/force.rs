@@ -63,11 +63,16 @@ impl Validator {
         Ok(self.evaluate_statement(statement)?.summary)
     }
 
-    /// Endorses the last block of `statement` in place of any other, also after a restart. The validator votes for it once
-    /// t validators endorse it, and can then endorse no other.
+    /// Endorses the last block of `statement` in place of any other, also after a restart. That fails once a validator
+    /// [may have voted](crate::endorsements) for another.
     pub fn approve_statement(&mut self, statement: &ForceStatement) -> Result<ForceSummary, ForceError> {
         let ForcedEnd { summary, new_block } = self.evaluate_statement(statement)?;
         let id = ForceApproval { height: summary.height, block_hash: summary.block_hash };
+        if let Some(hash) =
+            self.endorsements.find_confirmed_block(&self.context).filter(|&hash| hash != id.block_hash)
+        {
+            return Err(ForceError::OtherApproval(hash));
+        }
         self.agreement.handle_endorsement(id, new_block, &mut self.chain, &mut self.log);
         self.settled_at = None;
         match self.agreement.get_voter().get_recovery().get_report().map(|report| report.approval) {
@@ -78,9 +83,14 @@ impl Validator {
     }
 
     pub(super) fn advance_endorsements(&mut self) {
-        let Some(report) = self.agreement.get_voter().get_recovery().get_report() else { return };
-        let Some(id) = report.approval.or(report.endorsement) else { return };
-        if self.endorsements.poll(id.block_hash, &self.context, &mut self.outbox) && report.approval.is_none()
+        let report = self.agreement.get_voter().get_recovery().get_report();
+        if report.is_none() && !self.is_halted() {
+            return;
+        }
+        let chosen_hash = report.and_then(|report| report.endorsement).map(|id| id.block_hash);
+        let voted_hash = report.and_then(|report| report.approval).map(|id| id.block_hash);
+        if self.endorsements.poll(chosen_hash, voted_hash, &self.context, &mut self.outbox)
+            && voted_hash.is_none()
         {
             self.agreement.handle_approval(&mut self.chain, &mut self.log);
         }

@@ -6,7 +6,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use tiercert_crypto::Scheme;
-use tiercert_protocol::{ForceError, Message};
+use tiercert_protocol::{CONFIRMED_MARKER, ForceError, Message};
 use tiercert_sim::{
     Config, DiskFault, MILLISECOND, ProcessId, ProposalTactic, SECOND, Simulation, Tactics, Traffic,
     Violation,
@@ -160,6 +160,45 @@ fn operators_that_are_split_between_two_statements_can_still_agree_on_one() -> T
         approve(&mut simulation, &second_half[..second_half.len() - fault_bound], &statement);
         simulation.wait_for_new_block(&all, Level::Saved, 40 * SECOND)?;
         assert!(simulation.get_chain().iter().any(|block| block.hash == summary.block_hash));
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+/// The faulty validator 3 claims each statement to a subset of the others, and never votes. The operators of 0 and 1
+/// begin with one statement, those of 1 and 2 then turn to another, and all finally follow the manual.
+#[test]
+fn faulty_validator_that_endorses_two_statements_does_not_split_the_votes() -> TestResult {
+    let recipient_sets: [&[ProcessId]; 4] = [&[0], &[1], &[0, 1], &[0, 2]];
+    for (first_recipients, is_confirming) in
+        recipient_sets.into_iter().flat_map(|set| [(set, false), (set, true)])
+    {
+        let mut simulation = start_cluster(build_config(4, &[3]))?;
+        lose_disks(&mut simulation, &[0, 3]);
+        simulation.run_for(HALT_US)?;
+        let first = collect_reports(&mut simulation, &[0, 1, 2, 3])?;
+        let second = ForceStatement { reports: first.reports[..3].to_vec() };
+        simulation.crash(3);
+        let mut hashes = Vec::new();
+        for (statement, approvers, recipients) in
+            [(&first, [0, 1], first_recipients), (&second, [1, 2], &[1, 2])]
+        {
+            let block_hash =
+                simulation.get_validator(1).unwrap().check_statement(statement).unwrap().block_hash;
+            hashes.push(block_hash);
+            approvers.into_iter().for_each(|process| drop(simulation.approve_statement(process, statement)));
+            for &recipient in recipients {
+                for block_hash in is_confirming.then_some(CONFIRMED_MARKER).into_iter().chain([block_hash]) {
+                    simulation.inject_message(to_index(3), recipient, Message::Endorsement { block_hash });
+                }
+            }
+            simulation.run_for(5 * SECOND)?;
+        }
+        let results = [0, 1, 2].map(|process| simulation.approve_statement(process, &second));
+        if results.contains(&Err(ForceError::OtherApproval(hashes[0]))) {
+            approve(&mut simulation, &[0, 1, 2], &first);
+        }
+        simulation.wait_for_new_block(&[0, 1, 2], Level::Saved, 40 * SECOND)?;
         simulation.finish()?;
     }
     Ok(())
