@@ -352,11 +352,10 @@ impl Drain {
         outbox.send(aggregators.choose(&mut context.create_rng(0)), Message::Progress(progress));
     }
 
-    /// Only a survey shows which attesters have an application. The usual ones pass through gatherers of this validator's
+    /// Only a survey shows which attesters vote at every level. The usual ones pass through gatherers of this validator's
     /// region and shard, which may all be silent.
     fn request_survey(&mut self, surveys: &Surveys, context: &Context, outbox: &mut Outbox) {
         if self.next_quorum.is_some()
-            && context.config.initial_app_height.is_some()
             && (is_region_inactive(context.config.region, context) || surveys.is_overdue(context))
             && outbox.timers.poll(self.survey_at_us)
         {
@@ -424,16 +423,15 @@ impl Drain {
                     let get_ability = |peer| {
                         let is_surveyed =
                             service.surveys.get_signed_time_us(peer, context) > Some(started_at_us);
-                        // Only a survey shows that an application is ready.
-                        let lacks_application = context.config.initial_app_height.is_some()
-                            && (!is_surveyed
-                                || service.surveys.get_voters_without_application().contains(peer));
+                        // Only a survey shows that a peer signs results, shares and store votes.
+                        let is_limited =
+                            !is_surveyed || service.surveys.get_voters_without_application().contains(peer);
                         // The first proofs of the trial can hold votes that a peer cast before its own trial began.
                         match is_surveyed
                             || self.quorum.has_signed_since(peer, started_at_us + duration_us / 2)
                         {
                             false => VotingAbility::Nothing,
-                            true if lacks_application => VotingAbility::BlocksOnly,
+                            true if is_limited => VotingAbility::BlocksOnly,
                             true => VotingAbility::Everything,
                         }
                     };

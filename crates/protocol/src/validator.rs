@@ -469,7 +469,9 @@ impl Validator {
     fn get_voting_ability(&self) -> VotingAbility {
         match self.is_voter() {
             false => VotingAbility::Nothing,
-            true if self.executions.lacks_application(&self.context) => VotingAbility::BlocksOnly,
+            true if self.executions.lacks_application(&self.context) || !self.chain.damage.is_empty() => {
+                VotingAbility::BlocksOnly
+            }
             true => VotingAbility::Everything,
         }
     }

@@ -4,7 +4,7 @@
 //! the attesters are not drained. A silent validator does not attest, and the trial that began last counts every other
 //! drained attester as absent. A stalled change thus still permits `min_attestations - t'` stops.
 //!
-//! Results need t' applications, so an attester whose application is not ready is absent too.
+//! Results and saved blocks need t' votes too, so an attester without a ready application or with damage is absent.
 
 use tiercert_dkg::{NextMember, NextSet};
 use tiercert_types::{DrainError, Height, PeerId, ValidatorIndex};

@@ -38,7 +38,7 @@ pub enum Fact {
     Voter,
     /// Replaces `Voter` if the signer's links have failed or are not yet tested. Only `Unreached` bounds their number.
     PartiallyConnectedVoter,
-    /// Replaces both if the chain has an application, and that of the signer is not ready.
+    /// Replaces both if the chain has an application, and that of the signer is not ready, or if damage withholds its store votes.
     VoterWithoutApplication,
     /// The signer cast no prepare vote in `view` or a later one earlier than `Timeouts::get_vote_age_us` ago.
     Recent { view: View },

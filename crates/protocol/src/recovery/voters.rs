@@ -20,7 +20,7 @@ const MAX_RESULT_COUNT: usize = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum VotingAbility {
     Nothing,
-    /// Its application is not ready, so it signs no new results.
+    /// It signs no new results, because its application is not ready, or no store votes, because its disk has damage.
     BlocksOnly,
     Everything,
 }

@@ -1,7 +1,7 @@
 //! Draining validators while a change waits for an attestation.
 
 use tiercert_dkg::{Step, testing::Cluster};
-use tiercert_protocol::{CeremonyUpdate, Input};
+use tiercert_protocol::{CeremonyUpdate, Input, Retention};
 use tiercert_sim::{Config, Violation};
 use tiercert_types::DrainError;
 
@@ -103,6 +103,17 @@ fn validator_that_is_alone_in_its_region_learns_which_attesters_have_an_applicat
     for (stopped_application, expected) in [(None, Ok(())), (Some(3), AT_RISK)] {
         let mut operator = start_operator_with_config(config.clone(), &[8], &[8], CURRENT_HEIGHT)?;
         stop_applications(&mut operator.simulation, stopped_application);
+        assert_eq!(operator.drain_validator(0)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn attester_that_casts_no_store_vote_counts_as_absent() -> TestResult {
+    for (has_damaged_files, expected) in [(false, Ok(())), (true, AT_RISK)] {
+        let config = Config { regions: vec![0, 1, 2, 1, 2, 1, 2], ..Config::new(7) };
+        let mut operator = start_operator_with_config(config, &[8], &[8], CURRENT_HEIGHT)?;
+        operator.simulation.set_retention(3, Retention { has_damaged_files, ..Retention::default() });
         assert_eq!(operator.drain_validator(0)?, expected);
     }
     Ok(())

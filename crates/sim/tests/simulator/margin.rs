@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use tiercert_protocol::{Fact, Message, SurveyStep};
+use tiercert_protocol::{Fact, Message, Retention, SurveyStep};
 use tiercert_sim::{Config, DiskFault, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::{Level, NotReadyReason, development::Faults, get_fault_bound};
 
@@ -47,6 +47,16 @@ fn margin_is_never_too_high_with_a_wrong_clock() -> TestResult {
         simulation.run_for(20 * SECOND)?;
         let block_count = simulation.get_height(1, Level::Saved).distance_from(height);
         assert!(block_count >= 15, "offset_ms {offset_ms}, margin {margin}: {block_count} blocks");
+    }
+    Ok(())
+}
+
+#[test]
+fn validator_that_casts_no_store_vote_is_down_until_its_repair() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    for (has_damaged_files, down) in [(true, &[3][..]), (false, &[])] {
+        simulation.set_retention(3, Retention { has_damaged_files, ..Retention::default() });
+        assert_down(&mut simulation, down)?;
     }
     Ok(())
 }
