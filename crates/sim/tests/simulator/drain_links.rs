@@ -376,6 +376,16 @@ fn drain_fails_for_the_only_peer_that_another_validator_reaches() -> TestResult 
     Ok(())
 }
 
+/// A known issue: `journal/bug-faulty-peer-fails-every-drain.md`.
+#[test]
+#[should_panic(expected = "PeerNotReady")]
+fn faulty_peer_that_objects_to_each_trial_prevents_no_drain() {
+    let mut operator = Operator::new(start_cluster(build_config(7, &[6])).unwrap());
+    operator.apply_conditions =
+        Box::new(|simulation| simulation.inject_message(to_index(6), 5, Message::DrainObjection));
+    assert_eq!(operator.drain_validator(5).unwrap(), Ok(()));
+}
+
 /// Validator 6 hears nobody, and so refuses its clients with or without validator 5.
 #[test]
 fn validator_that_has_long_refused_its_clients_objects_to_no_drain() -> TestResult {
