@@ -18,6 +18,6 @@ A simpler rule would have had three holes, all found on paper:
 - **The signers of the trial's proofs are not all running.** If two validators begin together, the first proof that each sees has the other's last vote. Only the second half of a trial counts, with the surveys whose nonce is younger than the trial.
 - **The ceremony runs on another thread,** and can be behind. While it is below the middle of the trial, every member counts as an attester. A restarted process refuses the command until it has replayed its blocks.
 - **A joiner can stop after its attestation** without any drain. Validators count the joiners that do not answer a ping within 5 s and a round trip. The first version took an open connection, and an independent test by a model then halted the next epoch with a frozen joiner: `drain_counts_a_frozen_joiner_as_absent`.
-  Each member of the next set now sends up to 20 pings a second during a change. Release 0.5.0 answers them. Above 41 members they dial only a sample, and miss the others.
+  Each member of the next set now sends up to 20 pings a second during a change. Release 0.5.0 answers them. Above 41 members they dial only a sample, [except during a drain](bug-drain-assumes-unsampled-joiners.md).
 
 A joiner can run no trial, so its drain fails once it has attested. An attestation that a faulty forwarder holds back for longer than a trial is not counted. That validator could also halt the next set by falling silent.

@@ -16,7 +16,10 @@ use tiercert_config::{
 use tiercert_dkg::RegionMargin;
 use tiercert_types::{Epoch, Genesis, Parameters};
 
-use crate::output::{print_json, print_line};
+use crate::{
+    exit::BadInput,
+    output::{print_json, print_line},
+};
 
 #[derive(Args)]
 pub struct KeygenArguments {
@@ -358,8 +361,26 @@ fn initialize_follower(options: &FollowerOptions, is_archive: bool, json: bool) 
     ))
 }
 
+/// Fails if a peer shows that an index of the present epoch may name another validator in the stored one.
+fn check_stored_epoch(config_path: &Path) -> anyhow::Result<()> {
+    let config = tiercert_config::NodeConfig::read(config_path)?;
+    let genesis = tiercert_config::read_genesis(&config.genesis)?;
+    let stored = tiercert_config::read_stored_epoch(&config, &genesis)?;
+    match tiercert_node::fetch_peer_epoch(&config, &genesis, &stored)? {
+        Some(peer_epoch) if peer_epoch > stored.epoch => Err(BadInput::wrap(anyhow::anyhow!(
+            "this node's latest epoch is {0}, but a peer is in epoch {peer_epoch}. Let the node catch up first, or pass \
+             --epoch {0} and the --index of that epoch",
+            stored.epoch
+        ))),
+        _ => Ok(()),
+    }
+}
+
 pub fn run_set_address(arguments: SetAddressArguments) -> anyhow::Result<()> {
     let SetAddressArguments { config, index, epoch, address, listen_address, json } = arguments;
+    if epoch.is_none() {
+        check_stored_epoch(&config)?;
+    }
     let AddressChange { epoch, old_address, listen_address } =
         tiercert_config::change_address(&config, epoch.map(Epoch), index, &address, listen_address)?;
     if json {

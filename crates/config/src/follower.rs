@@ -8,12 +8,13 @@ use std::{
 use tiercert_types::Genesis;
 
 use crate::{
-    ApplicationConfig, CONFIG_FILE, Error, Keys, NodeConfig, ROSTER_ENTRY_FILE, Result,
+    ApplicationConfig, CONFIG_FILE, Error, NodeConfig, NodeKeys, ROSTER_ENTRY_FILE, Result,
     address::derive_listen_address,
     file::{SECRET_MODE, check_absent, create_file},
     genesis::{check_chain_id, check_possession},
     keys::{SHARE_KEY_FILE, TRANSPORT_KEY_FILE, VOTE_KEY_FILE},
     read_genesis, read_roster,
+    secrets::find_erasure_record,
     setup::{install_genesis, set_data_directory},
 };
 
@@ -46,10 +47,7 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     config.listen_address = options.listen_address;
     config.application = options.application.clone();
     set_data_directory(&mut config, directory, options.data_dir.as_deref())?;
-    let vote_path = directory.join(VOTE_KEY_FILE);
-    if vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })? {
-        tiercert_crypto::run_and_erase_stack(|| add_keys(&mut config, options, &genesis))?;
-    }
+    add_keys(&mut config, options, &genesis)?;
     config.check(&genesis).map_err(Error::Invalid)?;
     config
         .application
@@ -64,16 +62,24 @@ pub fn initialize_follower(options: &FollowerOptions) -> Result<NodeConfig> {
     Ok(config)
 }
 
+/// Adds the keys of the directory, if it has any. A leaver's erased vote key counts, since it owns the data directory.
 fn add_keys(config: &mut NodeConfig, options: &FollowerOptions, genesis: &Genesis) -> Result<()> {
     let directory = &options.directory;
-    let vote_path = directory.join(VOTE_KEY_FILE);
-    let vote_key = Keys::read(&vote_path, &directory.join(TRANSPORT_KEY_FILE))?.vote_secret.get_public_key();
-    (config.vote_key, config.transport_key) = (Some(VOTE_KEY_FILE.into()), Some(TRANSPORT_KEY_FILE.into()));
+    let (vote_key, transport_key) = (Some(VOTE_KEY_FILE.into()), Some(TRANSPORT_KEY_FILE.into()));
+    let with_keys = NodeConfig { vote_key, transport_key, ..config.clone() };
+    let (resolved, vote_path) = (with_keys.clone().resolve_paths(directory), directory.join(VOTE_KEY_FILE));
+    if !vote_path.try_exists().map_err(|cause| Error::Read { path: vote_path.clone(), cause })?
+        && find_erasure_record(&resolved).is_none()
+    {
+        return Ok(());
+    }
+    let NodeKeys { vote_key, secrets, .. } = NodeKeys::read(&resolved)?.expect("`resolved` names both keys");
+    *config = with_keys;
     // A validator that has run here, and has no share file, needs none after a change has dealt new shares.
     let has_lost_share =
         directory.join(config.get_floor_path()).exists() && !directory.join(SHARE_KEY_FILE).exists();
     if let Some(entry) = genesis.validators.iter().find(|entry| entry.vote_key == vote_key)
-        && !(options.is_without_share || has_lost_share)
+        && !(options.is_without_share || has_lost_share || secrets.is_none())
     {
         let cause = format!(
             "this is the key of validator {} of the genesis: pass --share, or --without-share if it has no \

@@ -71,6 +71,12 @@ fn get_fallback_record_path(config: &NodeConfig) -> Result<PathBuf> {
     Ok(config.data_dir.join(format!("keys-{transport_key:.16}.erased")))
 }
 
+/// Returns the record of the erasure of the vote key of `config`, if one exists.
+pub(crate) fn find_erasure_record(config: &NodeConfig) -> Option<PathBuf> {
+    let record_paths = [get_record_path(config.vote_key.as_ref()?)].into_iter();
+    record_paths.chain(get_fallback_record_path(config)).find(|path| path.exists())
+}
+
 impl NodeKeys {
     /// Returns `None` for a follower without keys.
     pub fn read(config: &NodeConfig) -> Result<Option<Self>> {
@@ -97,10 +103,7 @@ impl NodeKeys {
                 )
             }
             Err(error) => {
-                let record_paths = [get_record_path(vote_path)].into_iter();
-                let record_path =
-                    record_paths.chain(get_fallback_record_path(config)).find(|path| path.exists());
-                (read_json::<ErasureRecord>(&record_path.ok_or(error)?)?.vote_key, None)
+                (read_json::<ErasureRecord>(&find_erasure_record(config).ok_or(error)?)?.vote_key, None)
             }
         };
         Ok(Some(Self { vote_key, transport_secret: read_transport_secret(transport_path)?, secrets }))

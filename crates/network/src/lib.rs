@@ -194,6 +194,11 @@ impl Network {
         self.engine.borrow().get_peer_versions(peer)
     }
 
+    /// Returns the epoch that each connected peer has announced last.
+    pub fn list_peer_epochs(&self) -> std::collections::BTreeMap<PeerId, tiercert_types::Epoch> {
+        self.engine.borrow().iter_peer_epochs().collect()
+    }
+
     /// Sets whether this node answers [`Self::ping_peer`]. Initially it does not.
     pub fn set_availability(&self, is_available: bool) {
         self.engine.borrow_mut().is_available = is_available;

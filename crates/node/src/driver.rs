@@ -286,6 +286,7 @@ impl Driver<'_> {
                 let _ = reply.send(Ok(Reply::Done));
                 self.handle_input(Input::UndoDrain);
             }
+            Request::PeerEpoch => drop(reply.send(Ok(Reply::PeerEpoch(self.service.find_peer_epoch())))),
             Request::Approve(approved) => self.node.ceremony.submit_approval(approved, reply),
             Request::Force(request) => {
                 self.force_requests.execute_request(request, reply, self.supervisor.get_validator_mut());

@@ -30,6 +30,7 @@ mod epochs;
 mod follower;
 mod force;
 mod gateway;
+mod genesis_keys;
 mod history;
 mod log_writer;
 mod next_peers;
@@ -38,6 +39,7 @@ mod nonce_requests;
 mod notifier;
 mod other_peers;
 mod peer_addresses;
+mod peer_epochs;
 mod peer_service;
 mod peers;
 mod pruning;
@@ -60,13 +62,13 @@ use anyhow::{Context, Result};
 use tiercert_config::{NodeConfig, NodeKeys, NodeSetup, load_node};
 use tiercert_crypto::ShareSecret;
 pub use tiercert_protocol::get_survey_period_us;
-use tiercert_types::{Epoch, EpochInfo};
+use tiercert_types::EpochInfo;
 
-pub use crate::state_sync::{SyncSummary, sync_state};
 use crate::{
     ceremony::CeremonyFiles,
     epochs::StoredEpochs,
     follower::run_follower,
+    genesis_keys::check_genesis_keys,
     node::Node,
     peer_service::{PeerService, start_network},
     results_repair::start_results_repair,
@@ -74,6 +76,10 @@ use crate::{
     store::open_store,
     upstreams::Upstreams,
     watchdog::Watchdog,
+};
+pub use crate::{
+    peer_epochs::fetch_peer_epoch,
+    state_sync::{SyncSummary, sync_state},
 };
 
 /// Runs the node of the configuration at `config_path` until SIGINT, SIGTERM or a storage failure.
@@ -86,15 +92,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     let (identity, secrets) = keys.map(|keys| ((keys.vote_key, keys.transport_secret), keys.secrets)).unzip();
     let vote_key = identity.as_ref().map(|(vote_key, _)| *vote_key);
     let mut store = open_store(&config, &genesis, vote_key)?;
-    if let Some(error) = genesis_key_error.filter(|_| store.durable_state.epoch == Epoch::ZERO) {
-        // The epoch of a lost or copied log is only a lower bound, and upstreams may lead to a change of the key.
-        if !(store.durable_state.is_lost || store.durable_state.is_copy) && upstreams.is_empty() {
-            return Err(error.into());
-        }
-        tracing::warn!(
-            "this validator cannot take its full part until an epoch has replaced this key: {error}"
-        );
-    }
+    check_genesis_keys(&config, &store.durable_state, genesis_key_error)?;
     let api_listener = TcpListener::bind(config.api.address)
         .with_context(|| format!("cannot listen for clients on {}", config.api.address))?;
     let network =

@@ -8,7 +8,8 @@ use std::{
 
 use tiercert_api::Ledger;
 use tiercert_network::Network;
-use tiercert_types::{ApplicationState, EpochInfo, PeerId, ValidatorIndex};
+use tiercert_storage::Reader;
+use tiercert_types::{ApplicationState, EpochInfo, Member, PeerId, Role, ValidatorIndex};
 
 /// In a larger set, a node connects to a sample of this size.
 const MAX_PEER_COUNT: usize = 40;
@@ -20,16 +21,39 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Connections {
     /// Whether this node has reached enough of the next set.
     pub has_reached_quorum: bool,
-    /// The peers that it dials, and that do not answer now. A peer whose application is not ready does not answer.
-    pub unreachable_peers: Vec<PeerId>,
+    /// The sample and the other joiners that did not answer at the last ping, or that this node does not ping.
+    pub unreachable_peers: Arc<[PeerId]>,
+}
+
+pub struct NodeState {
+    /// Whether the node could sign results and store votes. Only then does it answer pings.
+    pub is_available: bool,
+    /// Whether it is a validator that drains or is drained.
+    pub is_draining: bool,
+}
+
+impl NodeState {
+    pub fn read(ledger: &Ledger, reader: &Reader) -> Self {
+        let status = ledger.get_status();
+        Self {
+            is_available: status.application.is_none_or(|status| status.state == ApplicationState::Ready)
+                && !ledger.has_damaged_files()
+                && reader.get_damaged_count() == 0,
+            is_draining: status.role == Role::Validator && status.drain.is_some(),
+        }
+    }
 }
 
 pub struct NextPeers {
     pub draft: Arc<EpochInfo>,
-    /// Empty if the draft does not list this node.
-    pub peers: Vec<PeerId>,
-    /// Those of `peers` that have been connected at some time.
+    /// The sample, and then the other joiners. It is empty if the draft does not list this node.
+    peers: Vec<PeerId>,
+    sample_size: usize,
+    /// A drain relies on each joiner that it counts, so its validator connects to all.
+    is_draining: bool,
+    /// Those of the sample that have been connected at some time.
     reached_peers: HashSet<PeerId>,
+    unreachable_peers: Arc<[PeerId]>,
     required_count: usize,
     ping_at: Instant,
 }
@@ -44,41 +68,110 @@ fn list_distances(member_count: usize) -> Vec<usize> {
 }
 
 impl NextPeers {
-    pub fn new(own_index: Option<ValidatorIndex>, draft: Arc<EpochInfo>) -> Self {
+    pub fn new(own_index: Option<ValidatorIndex>, draft: Arc<EpochInfo>, current: &EpochInfo) -> Self {
         let members = &draft.members;
         let list_peers = |index: ValidatorIndex| {
             let indices =
                 list_distances(members.len()).into_iter().map(|distance| index.as_usize() + distance);
             Vec::from_iter(indices.map(|index| members[index % members.len()].get_peer_id()))
         };
-        let peers = own_index.map(list_peers).unwrap_or_default();
+        let mut peers = own_index.map(list_peers).unwrap_or_default();
+        let sample_size = peers.len();
         // The absent validators, up to a third, can be more frequent in a sample.
-        let is_sample = peers.len() + 1 < members.len();
-        let required_count = if is_sample { peers.len() * 3 / 5 } else { draft.get_threshold() - 1 };
-        Self { draft, peers, reached_peers: HashSet::new(), required_count, ping_at: Instant::now() }
+        let is_sample = sample_size + 1 < members.len();
+        let required_count = if is_sample { sample_size * 3 / 5 } else { draft.get_threshold() - 1 };
+        if let Some(own_index) = own_index {
+            let known_ids = current.members.iter().chain([&members[own_index]]).map(Member::get_peer_id);
+            let known_ids = HashSet::<_>::from_iter(known_ids.chain(peers.iter().copied()));
+            peers.extend(members.iter().map(Member::get_peer_id).filter(|id| !known_ids.contains(id)));
+        }
+        let (reached_peers, unreachable_peers, is_draining) = Default::default();
+        let ping_at = Instant::now();
+        Self {
+            draft,
+            peers,
+            sample_size,
+            is_draining,
+            reached_peers,
+            unreachable_peers,
+            required_count,
+            ping_at,
+        }
     }
 
-    pub fn poll_connections(&mut self, network: &Network, ledger: &Ledger) -> Connections {
+    /// Returns the peers to which this node keeps a connection.
+    pub fn get_peers(&self) -> &[PeerId] {
+        if self.is_draining { &self.peers } else { &self.peers[..self.sample_size] }
+    }
+
+    pub fn poll_connections(
+        &mut self,
+        network: &Network,
+        read_state: impl FnOnce() -> NodeState,
+    ) -> Connections {
         if self.ping_at <= Instant::now() {
             self.ping_at = Instant::now() + PING_INTERVAL;
-            let application = ledger.get_status().application;
-            network
-                .set_availability(application.is_none_or(|status| status.state == ApplicationState::Ready));
-            self.peers.iter().for_each(|&peer| network.ping_peer(peer));
+            let NodeState { is_available, is_draining } = read_state();
+            network.set_availability(is_available);
+            self.is_draining = is_draining;
+            let timeout = PING_TIMEOUT + Duration::from_millis(2 * self.draft.parameters.max_delay_ms);
+            let (pinged_peers, other_peers) = self.peers.split_at(self.get_peers().len());
+            let silent_peers = pinged_peers.iter().filter(|&&peer| !network.is_responsive(peer, timeout));
+            self.unreachable_peers = silent_peers.chain(other_peers).copied().collect();
+            pinged_peers.iter().for_each(|&peer| network.ping_peer(peer));
             network.flush();
         }
-        let timeout = PING_TIMEOUT + Duration::from_millis(2 * self.draft.parameters.max_delay_ms);
-        let peers = self.peers.iter().copied();
-        let unreachable_peers = peers.clone().filter(|&peer| !network.is_responsive(peer, timeout)).collect();
         // A connection suffices, so that a change can replace validators while applications are failing.
-        self.reached_peers.extend(peers.filter(|&peer| network.get_peer_versions(peer).is_some()));
-        Connections { has_reached_quorum: self.reached_peers.len() >= self.required_count, unreachable_peers }
+        let sample = self.peers[..self.sample_size].iter().copied();
+        self.reached_peers.extend(sample.filter(|&peer| network.get_peer_versions(peer).is_some()));
+        let has_reached_quorum = self.reached_peers.len() >= self.required_count;
+        Connections { has_reached_quorum, unreachable_peers: self.unreachable_peers.clone() }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tiercert_network::{EpochSettings, NetworkConfig, SUPPORTED_PROTOCOL_VERSIONS};
+    use tiercert_types::{ByteArray, Epoch};
+
     use super::*;
+
+    fn create_epoch(member_count: u8) -> EpochInfo {
+        let create_member = |index| Member { transport_key: ByteArray([index; 32]), ..Member::default() };
+        EpochInfo {
+            protocol_version: 0,
+            epoch: Epoch::ZERO,
+            share_width: 1,
+            group_key: Default::default(),
+            parameters: Default::default(),
+            retain_blocks: None,
+            members: (0..member_count).map(create_member).collect(),
+        }
+    }
+
+    #[test]
+    fn joiners_outside_the_sample_count_as_unreachable_and_a_drain_dials_them() {
+        let (current, draft) = (create_epoch(50), Arc::new(create_epoch(100)));
+        let network = Network::start(NetworkConfig {
+            chain_id: Default::default(),
+            transport_seed: [1; 32],
+            listen_address: "127.0.0.1:0".parse().unwrap(),
+            protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
+            max_message_bytes: 1 << 20,
+            settings: EpochSettings::new(&current, 1 << 20),
+            shaping: Default::default(),
+            use_datagrams: false,
+        })
+        .unwrap();
+        let joiners = Vec::from_iter(draft.members[50..].iter().map(Member::get_peer_id));
+        for is_draining in [false, true] {
+            let mut next = NextPeers::new(Some(ValidatorIndex(0)), draft.clone(), &current);
+            let connections =
+                next.poll_connections(&network, || NodeState { is_available: true, is_draining });
+            assert!(joiners.iter().all(|joiner| connections.unreachable_peers.contains(joiner)));
+            assert_eq!(joiners.iter().all(|joiner| next.get_peers().contains(joiner)), is_draining);
+        }
+    }
 
     #[test]
     fn distances_are_distinct_and_symmetric() {

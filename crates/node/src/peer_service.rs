@@ -17,7 +17,7 @@ use crate::{
     epochs::StoredEpochs,
     gateway::{GatewayClient, GatewayServer},
     history::History,
-    next_peers::NextPeers,
+    next_peers::{NextPeers, NodeState},
     node::Node,
     other_peers::OtherPeers,
     peer_addresses::PeerAddresses,
@@ -172,18 +172,29 @@ impl PeerService {
         let (epochs, epoch) = (self.epochs.clone(), self.current.epoch);
         let draft = epochs.ceremony.find_draft(epoch);
         if draft.as_ref().map(Arc::as_ptr) != self.next.as_ref().map(|next| Arc::as_ptr(&next.draft)) {
-            self.next = draft.map(|draft| NextPeers::new(epochs.find_own_index(&draft), draft));
+            self.next =
+                draft.map(|draft| NextPeers::new(epochs.find_own_index(&draft), draft, &self.current));
             self.admit_peers();
             self.apply_persistent_peers();
         }
         if let Some(next) = &mut self.next {
-            let connections = next.poll_connections(&self.network, &self.ledger);
+            let peer_count = next.get_peers().len();
+            let connections =
+                next.poll_connections(&self.network, || NodeState::read(&self.ledger, &epochs.reader));
             epochs.ceremony.set_connections(&next.draft, connections);
+            if next.get_peers().len() != peer_count {
+                self.apply_persistent_peers();
+            }
         }
         let next_epoch = (!self.is_next_epoch_reported).then(|| epochs.ceremony.find_next_epoch(epoch))??;
         self.is_next_epoch_reported = true;
         epochs.prepare_scheme(next_epoch.get_info().clone());
         Some(next_epoch)
+    }
+
+    /// Returns the latest epoch that a connected peer has announced.
+    pub fn find_peer_epoch(&self) -> Option<Epoch> {
+        self.network.list_peer_epochs().into_values().max()
     }
 
     pub fn set_protocol_peers(&mut self, peers: Vec<PeerId>) {
@@ -192,7 +203,7 @@ impl PeerService {
     }
 
     fn apply_persistent_peers(&self) {
-        let next_peers = self.next.as_ref().map_or(&[][..], |next| &next.peers);
+        let next_peers = self.next.as_ref().map_or(&[][..], NextPeers::get_peers);
         self.network.set_persistent_peers(&[&self.protocol_peers, next_peers].concat());
     }
 

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tiercert_types::PeerId;
+use tiercert_types::{Epoch, PeerId};
 
 use super::{Connection, Engine, SocketId, Stage};
 use crate::{
@@ -76,6 +76,12 @@ impl Engine {
             dialed.pop();
         }
         dialed.into_iter().for_each(|id| self.close_connection(id));
+    }
+
+    pub fn iter_peer_epochs(&self) -> impl Iterator<Item = (PeerId, Epoch)> {
+        self.slots.iter().filter_map(|(&id, &peer)| {
+            Some((id, self.connections[self.find_primary(peer)?].instance.parameters?.epoch))
+        })
     }
 
     /// A peer without a connection misses the ping, so a new connection alone does not make it responsive.

@@ -369,7 +369,8 @@ impl<'a> Runner<'a> {
         let (filter, vote_key) = (ceremony.get_filter().clone(), self.resources.files.vote_key);
         let own_member = (filter.find_next_set().into_iter().flat_map(|next_set| next_set.members))
             .find(|member| Some(member.vote_key) == vote_key);
-        let update = Box::new(CeremonyUpdate { filter, own_chunks, unreachable_peers });
+        let update =
+            Box::new(CeremonyUpdate { filter, own_chunks, unreachable_peers: unreachable_peers.to_vec() });
         let _outdated = self.mailbox.modify_state(|state| {
             state.has_attested = own_member.is_some_and(|member| member.has_attested || state.has_attested);
             state.has_replayed |= is_synced;

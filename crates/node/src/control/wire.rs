@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_dkg::ApprovedChange;
-use tiercert_types::{ForceReport, ForceStatement, ForceSummary, Hash};
+use tiercert_types::{Epoch, ForceReport, ForceStatement, ForceSummary, Hash};
 
 /// The longest line that either side reads. The largest change has about 6 MB.
 pub const MAX_LINE_BYTES: u64 = 8 << 20;
@@ -18,6 +18,8 @@ pub enum Request {
     /// Answered once the approval is stored.
     Approve(Box<ApprovedChange>),
     Force(ForceRequest),
+    /// The latest epoch that a connected peer has announced.
+    PeerEpoch,
 }
 
 /// A step of a forced handover. It is answered once its records are synced.
@@ -37,6 +39,7 @@ pub enum Reply {
     Follower,
     Report(Box<ForceReport>),
     Summary(ForceSummary),
+    PeerEpoch(Option<Epoch>),
 }
 
 /// The error is a message for the operator.

@@ -360,6 +360,10 @@ impl Driver<'_> {
                 self.drain = DrainStatus { state: None, error: Some(DrainError::Cancelled) };
                 let _ = reply.send(Ok(Reply::Done));
             }
+            Request::PeerEpoch => {
+                let epoch = self.standby.as_ref().and_then(|standby| standby.service.find_peer_epoch());
+                let _ = reply.send(Ok(Reply::PeerEpoch(epoch)));
+            }
             Request::Approve(_) | Request::Force(_) => {
                 let _ = reply.send(Err("this node is a follower, so it casts no votes".into()));
             }

@@ -78,3 +78,20 @@ fn validators_reach_each_other_at_their_previous_addresses_while_the_listed_ones
     restart_members(&mut chain);
     assert!(MEMBERS.iter().any(|&node| chain.read_log(node).contains("answers at its previous address")));
 }
+
+#[test]
+fn stopped_validator_that_has_missed_a_change_needs_the_epoch() {
+    let mut chain = Chain::start();
+    chain.kill_nodes(&[3]);
+    let arguments =
+        format!("set-address --config node-3/config.toml --index 1 --address {}", chain.get_peer_address(4));
+    chain.change_members(&[3, 2, 1, 0], "--set min_attestations=3");
+    chain.workspace.spawn(&arguments).assert_exit(2, "a peer is in epoch 1");
+    assert!(!chain.get_path(3, "genesis.json.addresses").exists());
+
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_members();
+    chain.kill_nodes(&[3]);
+    let output = chain.workspace.run(&arguments);
+    assert!(output.contains(&format!("in place of {}", chain.get_peer_address(2))), "{output}");
+}

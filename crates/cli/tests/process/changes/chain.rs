@@ -40,8 +40,12 @@ pub fn format_roster(nodes: &[usize]) -> String {
 impl Chain {
     /// Has no files yet.
     pub fn new() -> Self {
+        Self::with_node_count(MAX_NODE_COUNT)
+    }
+
+    pub fn with_node_count(node_count: usize) -> Self {
         let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
-        let ports = PortRange::reserve(2 * MAX_NODE_COUNT, None).unwrap();
+        let ports = PortRange::reserve(2 * node_count, None).unwrap();
         Self {
             processes: BTreeMap::new(),
             members: vec![0, 1, 2, 3],
@@ -126,6 +130,18 @@ impl Chain {
         nodes.iter().for_each(|node| drop(self.processes.remove(node).expect("the node runs")));
     }
 
+    /// With SIGTERM.
+    #[track_caller]
+    pub fn stop_node(&mut self, node: usize) {
+        self.send_signal(node, Signal::TERM);
+        self.processes.remove(&node).expect("the node runs").assert_exit(0, "");
+    }
+
+    /// Whether `node` was spawned, and not killed or stopped since.
+    pub fn is_running(&self, node: usize) -> bool {
+        self.processes.contains_key(&node)
+    }
+
     pub fn send_signal(&self, node: usize, signal: Signal) {
         self.processes[&node].send_signal(signal);
     }
@@ -154,7 +170,7 @@ impl Chain {
         format!("--genesis genesis.json --endpoint {}", self.get_url(node))
     }
 
-    fn list_running_members(&self) -> Vec<usize> {
+    pub fn list_running_members(&self) -> Vec<usize> {
         self.members.iter().copied().filter(|node| self.processes.contains_key(node)).collect()
     }
 

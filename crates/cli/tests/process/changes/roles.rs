@@ -3,9 +3,9 @@
 use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
-use tiercert_types::{DrainState, Role};
+use tiercert_types::{DrainState, Role, VoteLogState};
 
-use super::{chain::Chain, list_files};
+use super::{chain::Chain, list_files, wait_for_erasure};
 use crate::{
     forwarding::{assert_final_order, submit_until_accepted},
     support::{fetch_json, wait_for, wait_for_status},
@@ -149,4 +149,29 @@ fn running_validator_takes_a_share_that_is_stored_late_and_ends_the_halt() {
     fs::rename(&backup_path, path).unwrap();
     let height = wait_for_status(&chain.get_url(1), |_| true).preliminary_height;
     wait_for_status(&chain.get_url(1), |status| status.saved_height > height);
+}
+
+#[test]
+fn leaver_starts_again_after_init_has_replaced_its_configuration() {
+    let mut chain = Chain::start();
+    chain.start_joiners(&[4]);
+    chain.change_members(&[4, 1, 2, 3], "");
+    wait_for_erasure(&chain, 0);
+    chain.kill_nodes(&[0]);
+    chain.run_program("rm node-0/config.toml");
+    chain.initialize_node(0, &format!("--upstream {}", chain.get_url(1)));
+    chain.spawn_nodes(&[0]);
+    chain.wait_until_ready(0, Role::Follower);
+}
+
+#[test]
+fn validator_that_has_started_without_its_disk_and_its_share_starts_again() {
+    let mut chain = Chain::start();
+    chain.kill_nodes(&[3]);
+    chain.run_program("rm -r node-3/data node-3/share.key");
+    for _ in 0..2 {
+        chain.spawn_nodes(&[3]);
+        wait_for_status(&chain.get_url(3), |status| status.vote_log == Some(VoteLogState::Confirmed));
+        chain.stop_node(3);
+    }
 }
