@@ -4,6 +4,7 @@ mod addresses;
 mod approvals;
 pub mod chain;
 mod dkg;
+mod procedures;
 mod pruning;
 mod roles;
 

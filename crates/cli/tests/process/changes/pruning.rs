@@ -25,7 +25,7 @@ use crate::{
     support::{EXECUTABLE, fetch_json, send_request, wait_for, wait_for_status},
 };
 
-const ARCHIVE: usize = 8;
+pub const ARCHIVE: usize = 8;
 const VALIDATORS: [usize; 4] = [0, 1, 2, 3];
 /// The Ed25519 base point.
 const ACCOUNT_KEY: &str = "5866666666666666666666666666666666666666666666666666666666666666";
@@ -83,7 +83,7 @@ fn fetch_bytes(url: &str) -> Option<Vec<u8>> {
 
 impl Chain {
     /// With `application_command`, the workspace must have `app.json`.
-    fn start_in_past(&mut self, genesis_options: &str, application_command: Option<&str>) {
+    pub fn start_in_past(&mut self, genesis_options: &str, application_command: Option<&str>) {
         let application = application_command.map_or("", |_| "--application-genesis app.json");
         let time_ms = get_lagging_time_ms();
         self.create_genesis(&format!(
@@ -145,14 +145,14 @@ impl Chain {
         }
     }
 
-    fn list_archive(&self, node: usize, archive: usize) {
+    pub fn list_archive(&self, node: usize, archive: usize) {
         self.edit_file(node, "config.toml", |text| {
             format!("archives = [{:?}]\n{text}", self.get_url(archive))
         });
     }
 
     /// Restarts `nodes` with the true time.
-    fn correct_clocks(&mut self, nodes: &[usize]) {
+    pub fn correct_clocks(&mut self, nodes: &[usize]) {
         self.kill_nodes(nodes);
         nodes
             .iter()
@@ -197,7 +197,7 @@ impl Chain {
         assert_eq!(fs::read(block_path).unwrap(), block);
     }
 
-    fn sync_state(&self, node: usize, source: usize) -> Value {
+    pub fn sync_state(&self, node: usize, source: usize) -> Value {
         let command =
             format!("sync-state --json --config node-{node}/config.toml --endpoint {}", self.get_url(source));
         serde_json::from_str(&self.workspace.run(&command)).unwrap()
