@@ -2,28 +2,28 @@
 //!
 //! Neither is a rule of validity: only the application knows the gas of a transaction, and speeds differ.
 
-use std::{collections::VecDeque, iter::Sum, ops::Add};
+use std::{iter::Sum, ops::Add};
 
+use super::overhead::Overhead;
 use crate::interface::ExecutionCost;
 
 /// The part of the block interval for one execution: 400 ms of 500. The rest is for checks, and for catching up.
 const EXECUTION_PERCENT: u64 = 80;
+/// With an overhead of this part of the block interval, an application cannot keep that interval under any load.
+const MAX_OVERHEAD_PERCENT: u64 = 95;
 /// Submissions are refused while this many full blocks wait. The latest two are usually ordered, and not yet final.
 const BACKLOG_BLOCK_COUNT: u64 = 5;
-/// The overhead is the least of this many samples, because a stall of the disk can slow two blocks in a row. With more, an
-/// application that has just become slow would keep its old overhead under load, which has no empty blocks.
-const OVERHEAD_SAMPLE_COUNT: usize = 3;
 /// The limit before any block has shown more. Blocks are final before they execute, so a first burst must not exceed what a
 /// slow application executes in a few slots. A fast one raises it with the first block.
 const INITIAL_TRANSACTION_COUNT: u64 = 64;
 /// Until the limit first falls, a block raises it by its cost beyond the overhead, up to this multiple of its count.
 const MAX_GROWTH_FACTOR: u64 = 64;
+/// The same multiple afterwards, if the target is within the interval: it may then be only a few percent above the overhead.
+const STEADY_GROWTH_FACTOR: u64 = 2;
 /// A block of this many transactions measures the application. In a smaller one, the noise of the overhead dominates.
 const MEASURED_TRANSACTION_COUNT: u64 = INITIAL_TRANSACTION_COUNT / 2;
 /// From this block interval on, the first measurement takes longer than a submission waits for admission.
 const LONG_INTERVAL_US: u64 = 1_000_000;
-/// The latest blocks with transactions, from which their fixed cost is estimated.
-const COST_SAMPLE_COUNT: usize = 32;
 
 /// What a group of transactions takes of a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,36 +103,36 @@ impl WorkLimits {
 /// Finds the number of transactions that the application executes in time.
 pub(super) struct Throughput {
     max_transaction_count: u64,
-    /// `MAX_GROWTH_FACTOR`, or 0 once the limit has fallen.
-    growth_factor: u64,
+    has_fallen: bool,
     /// Whether a block of `MEASURED_TRANSACTION_COUNT` has executed.
     is_measured: bool,
     /// Whether a block has taken half of its time. Until then `max_transaction_count` is only a lower bound.
     is_confirmed: bool,
     /// The count that the previous block with transactions suggests, if that block was too slow.
     slow_estimate: Option<u64>,
-    /// The durations of the latest blocks that had at most one transaction, the latest first.
-    overheads_us: VecDeque<u64>,
-    /// The count and the duration of the latest blocks with transactions.
-    samples: VecDeque<(u64, u64)>,
-    /// What `samples` show of the time that a block with transactions takes, whatever their number.
-    fixed_cost_us: u64,
+    overhead: Overhead,
 }
 
 impl Default for Throughput {
     fn default() -> Self {
-        let (slow_estimate, overheads_us, samples, fixed_cost_us) = Default::default();
         Self {
             max_transaction_count: INITIAL_TRANSACTION_COUNT,
-            growth_factor: MAX_GROWTH_FACTOR,
+            has_fallen: false,
             is_measured: false,
             is_confirmed: false,
-            slow_estimate,
-            overheads_us,
-            samples,
-            fixed_cost_us,
+            slow_estimate: None,
+            overhead: Overhead::default(),
         }
     }
+}
+
+/// The duration of a full block. It exceeds `overhead_us`, and is below `block_interval_us` wherever that leaves time for
+/// transactions: longer blocks fill the window of uncertified ones, which refuses every client.
+fn compute_target_us(overhead_us: u64, block_interval_us: u64) -> u64 {
+    if overhead_us >= block_interval_us * MAX_OVERHEAD_PERCENT / 100 {
+        return 2 * overhead_us;
+    }
+    (block_interval_us * EXECUTION_PERCENT / 100).max(overhead_us.midpoint(block_interval_us))
 }
 
 impl Throughput {
@@ -145,59 +145,45 @@ impl Throughput {
         WorkLimits { proposed, paced, expected }
     }
 
-    /// Takes the least intercept of the lines through two samples whose counts differ by a third, so that neither a
-    /// stall nor costlier transactions pass for a fixed cost. Without such a pair the estimate stays.
-    fn update_fixed_cost(&mut self, sample: (u64, u64)) {
-        self.samples.truncate(COST_SAMPLE_COUNT - 1);
-        self.samples.push_front(sample);
-        let intercepts = self.samples.iter().flat_map(|&(count, duration_us)| {
-            let larger = self.samples.iter().filter(move |(other_count, _)| 3 * other_count >= 4 * count);
-            larger.map(move |&(other_count, other_us)| {
-                duration_us
-                    .saturating_sub(other_us.saturating_sub(duration_us) * count / (other_count - count))
-            })
-        });
-        let durations_us = self.samples.iter().map(|&(_, duration_us)| duration_us);
-        self.fixed_cost_us = durations_us.fold(intercepts.min().unwrap_or(self.fixed_cost_us), u64::min);
-    }
-
     /// One slow block may have met a slow sync, so only two lower the limit. Any block that shows more raises it.
     pub fn record_cost(&mut self, cost: ExecutionCost, block_interval_us: u64) {
         let (count, duration_us) = (u64::from(cost.transaction_count), cost.duration_us.max(1));
-        if count > 0 {
-            self.update_fixed_cost((count, duration_us));
-        }
-        if count <= 1 {
-            self.overheads_us.truncate(OVERHEAD_SAMPLE_COUNT - 1);
-            self.overheads_us.push_front(duration_us);
+        let previous_target_us = compute_target_us(self.overhead.estimate_us(), block_interval_us);
+        let may_be_stall = count > 1 && duration_us > previous_target_us && self.slow_estimate.is_none();
+        if !may_be_stall {
+            self.overhead.record_block(count, duration_us);
         }
         if count == 0 {
             return;
         }
-        // Smaller blocks would not shorten the overhead.
-        let overhead_us = self.fixed_cost_us.max(*self.overheads_us.iter().min().unwrap_or(&0));
-        let target_us = (block_interval_us * EXECUTION_PERCENT / 100).max(2 * overhead_us);
+        let overhead_us = self.overhead.estimate_us();
+        let target_us = compute_target_us(overhead_us, block_interval_us);
+        let growth_factor = match self.has_fallen {
+            false => MAX_GROWTH_FACTOR,
+            true if target_us <= block_interval_us => STEADY_GROWTH_FACTOR,
+            true => 0,
+        };
         let marginal_estimate =
             count * (target_us - overhead_us) / duration_us.saturating_sub(overhead_us).max(1);
         let estimate =
-            (count * target_us / duration_us).max(marginal_estimate.min(self.growth_factor * count)).max(1);
+            (count * target_us / duration_us).max(marginal_estimate.min(growth_factor * count)).max(1);
         let slow_estimate = (duration_us > target_us).then_some(estimate);
         self.max_transaction_count =
             match std::mem::replace(&mut self.slow_estimate, slow_estimate).zip(slow_estimate) {
                 Some((previous, latest)) => {
-                    self.growth_factor = 0;
+                    self.has_fallen = true;
                     previous.max(latest)
                 }
                 None => self.max_transaction_count.max(estimate),
             };
         self.is_measured |= count >= MEASURED_TRANSACTION_COUNT;
-        self.is_confirmed |= self.growth_factor == 0 || (self.is_measured && 2 * duration_us >= target_us);
+        self.is_confirmed |= self.has_fallen || (self.is_measured && 2 * duration_us >= target_us);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::overhead::OVERHEAD_SAMPLE_COUNT, *};
 
     /// Executes full blocks, and returns the limit after each.
     fn list_limits(block_count: u64, compute_duration_us: impl Fn(u64, u64) -> u64) -> Vec<u64> {
@@ -240,6 +226,43 @@ mod tests {
             );
         }
         assert!(throughput.max_transaction_count >= 25, "the limit is below the load");
+    }
+
+    #[test]
+    fn full_blocks_take_less_than_the_interval_if_the_fixed_cost_does() {
+        for fixed_cost_us in [260_000, 340_000, 400_000, 460_000] {
+            let limits = list_limits(200, |_, count| fixed_cost_us + 200 * count);
+            let is_in_time = |limit: &u64| *limit >= 90 && fixed_cost_us + 200 * limit < 500_000;
+            assert!(limits[20..].iter().all(is_in_time), "fixed_cost_us={fixed_cost_us}: {limits:?}");
+        }
+    }
+
+    /// Returns the limits from block 40 on, under a load of 90 to 110 transactions a block.
+    fn list_limits_under_load(compute_duration_us: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut throughput = Throughput::default();
+        let execute_block = |index: u64| {
+            let transaction_count = throughput.max_transaction_count.min(90 + index * 7 % 21) as u32;
+            let duration_us = compute_duration_us(index);
+            throughput.record_cost(ExecutionCost { app_height: 1, transaction_count, duration_us }, 500_000);
+            throughput.max_transaction_count
+        };
+        Vec::from_iter((0..200).map(execute_block)).split_off(40)
+    }
+
+    #[test]
+    fn stalls_do_not_erase_a_fixed_cost() {
+        for (fixed_cost_us, stall_count, min_limit) in
+            [(460_000, 1, 100), (460_000, 2, 50), (700_000, 1, 100)]
+        {
+            let limits = list_limits_under_load(|index| {
+                fixed_cost_us + if index % 19 < stall_count { 300_000 } else { 0 }
+            });
+            let is_recovered = |pair: &[u64]| pair[0] >= min_limit && pair[0].max(pair[1]) >= 100;
+            assert!(
+                limits.windows(2).all(is_recovered),
+                "fixed_cost_us={fixed_cost_us}, stall_count={stall_count}: {limits:?}"
+            );
+        }
     }
 
     #[test]

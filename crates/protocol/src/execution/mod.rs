@@ -10,6 +10,7 @@
 //! role, so this path reports no failure, and nothing in consensus waits for it. See `journal/execution-votes.md`.
 
 mod budget;
+mod overhead;
 mod tally;
 
 use std::collections::BTreeMap;
