@@ -8,9 +8,12 @@
 //! Landlock only grants, and a grant covers a whole subtree. So the rules name each entry of each directory above a
 //! protected path, and the application can create no file directly in such a directory.
 
+mod mounts;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     env, fs, io,
+    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     process::{Child, Command},
     thread,
@@ -23,8 +26,11 @@ use landlock::{
 use rustix::{
     fs::{Mode, OFlags},
     io::Errno,
+    process::geteuid,
     thread::{CapabilitySet, capabilities, set_capabilities},
 };
+
+use self::mounts::Mounts;
 
 /// The first version that covers truncation. An older kernel enforces the other rights.
 const LANDLOCK_ABI: ABI = ABI::V3;
@@ -33,7 +39,8 @@ const LANDLOCK_ABI: ABI = ABI::V3;
 pub struct Confinement {
     /// Files and directories with secrets. Whatever is beside such a file may be a backup, and is private too.
     pub private_paths: Vec<PathBuf>,
-    /// One user may run several nodes. A directory beside one of this node's is private if it has one of these files.
+    /// One user may run several nodes. A directory beside one of this node's is private if it has one of these files, or
+    /// if it is empty, since a node may start there.
     pub node_file_names: Vec<&'static str>,
     pub read_only_paths: Vec<PathBuf>,
     /// Whether a kernel without Landlock is an error.
@@ -174,11 +181,22 @@ fn list_possible_backups(
     Ok(paths)
 }
 
-/// Returns the directories beside `own_directories` that may have one of `file_names`, and the targets of such links.
+/// Whether `path` is a directory of `user_id` without entries, and no temporary one. A new file system has `lost+found`.
+fn is_unused_directory(path: &Path, user_id: u32) -> bool {
+    let is_own = |metadata: fs::Metadata| {
+        metadata.is_dir() && metadata.uid() == user_id && metadata.mode() & Mode::SVTX.bits() == 0
+    };
+    let has_entry = |entries: fs::ReadDir| entries.flatten().any(|entry| entry.file_name() != "lost+found");
+    path.metadata().is_ok_and(is_own) && !fs::read_dir(path).is_ok_and(has_entry)
+}
+
+/// Returns the directories beside `own_directories` that may have one of `file_names`, those that are unused and not among
+/// `readable_paths`, and the targets of such links.
 fn list_other_nodes(
     listings: &mut Listings,
     own_directories: &BTreeSet<PathBuf>,
     file_names: &[&str],
+    readable_paths: &BTreeSet<PathBuf>,
 ) -> io::Result<Vec<PathBuf>> {
     let is_absent =
         |error: io::Error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory);
@@ -188,6 +206,7 @@ fn list_other_nodes(
     }
     paths.retain(|path| {
         file_names.iter().any(|name| !path.join(name).symlink_metadata().is_err_and(is_absent))
+            || (!readable_paths.contains(path) && is_unused_directory(path, geteuid().as_raw()))
     });
     paths.extend(Vec::from_iter(paths.iter().filter_map(|path| path.canonicalize().ok())));
     paths.retain(|path| !own_directories.contains(path));
@@ -216,9 +235,16 @@ impl Confinement {
         let mut ruleset = (Ruleset::default().handle_access(read | write))
             .and_then(|ruleset| ruleset.scope(Scope::Signal)?.create())
             .map_err(io::Error::other)?;
-        let mut protected = resolve_paths(&self.private_paths)?;
+        let mounts = Mounts::read()?;
+        let locate_paths = |paths| {
+            let mut locations = resolve_paths(paths)?;
+            let aliases = mounts.list_aliases(&locations).into_iter();
+            locations.extend(aliases.filter(|alias| alias.symlink_metadata().is_ok()));
+            io::Result::Ok(locations)
+        };
+        let mut protected = locate_paths(&self.private_paths)?;
         let (read_only, state_directory) =
-            (resolve_paths(&self.read_only_paths)?, exceptions.state_directory.canonicalize()?);
+            (locate_paths(&self.read_only_paths)?, exceptions.state_directory.canonicalize()?);
         if let Some(path) = [&protected, &read_only]
             .into_iter()
             .find_map(|paths| find_protected_below(paths, &state_directory))
@@ -233,14 +259,16 @@ impl Confinement {
         let listings = &mut Listings { known_paths: &readable_paths | &protected, entries: BTreeMap::new() };
         let backups = list_possible_backups(listings, &own_directories, &readable_paths)?;
         own_directories.extend(protected.iter().filter(|path| path.is_dir()).cloned());
-        protected.extend(backups.into_iter().chain(list_other_nodes(
-            listings,
-            &own_directories,
-            &self.node_file_names,
-        )?));
+        let other_nodes =
+            list_other_nodes(listings, &own_directories, &self.node_file_names, &readable_paths)?;
+        let others = BTreeSet::from_iter(backups.into_iter().chain(other_nodes));
+        // A container runtime may count as another node, and mounts all kinds of directories below its own.
+        protected = mounts.list_all_aliases(&protected);
+        protected.extend(mounts.list_aliases(&others).into_iter().chain(others));
         grant_complement(&mut ruleset, listings, Path::new("/"), &protected, read)?;
         // The application must not redirect the next grant of its state directory.
-        protected.extend(read_only.into_iter().chain(resolve_paths(&[exceptions.state_directory.into()])?));
+        protected.extend(mounts.list_all_aliases(&read_only));
+        protected.extend(locate_paths(&[exceptions.state_directory.into()])?);
         grant_complement(&mut ruleset, listings, Path::new("/"), &protected, write)?;
 
         grant_access(&mut ruleset, &state_directory, read | write)?;
@@ -288,6 +316,8 @@ impl Confinement {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Stdio;
+
     use super::*;
 
     #[test]
@@ -298,7 +328,69 @@ mod tests {
         [&keys, &data, &other].into_iter().for_each(|path| fs::create_dir_all(path).unwrap());
         fs::write(other.join("vote.key"), "").unwrap();
         let listings = &mut Listings { known_paths: BTreeSet::new(), entries: BTreeMap::new() };
-        let paths = list_other_nodes(listings, &[keys, data].into(), &["vote.key"]).unwrap();
+        let paths =
+            list_other_nodes(listings, &[keys, data].into(), &["vote.key"], &BTreeSet::new()).unwrap();
         assert_eq!(BTreeSet::from_iter(paths), [other].into());
+    }
+
+    /// Starts a child beside the keys in `etc/keys`, and then puts a new file at `path`. Returns whether the child can read it.
+    fn can_read_later_file(path: &str, argument: &str) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        let [keys, state_directory, empty] =
+            ["etc/keys", "state", "etc/empty"].map(|name| root.path().join(name));
+        [&keys, &state_directory, &empty].into_iter().for_each(|path| fs::create_dir_all(path).unwrap());
+        let [key, resolver, new] =
+            ["keys/vote.key", "resolv.conf", "new"].map(|name| root.path().join("etc").join(name));
+        [&key, &resolver].into_iter().for_each(|path| fs::write(path, "").unwrap());
+        let exceptions = Exceptions {
+            state_directory: &state_directory,
+            temporary_directory: &root.path().join("temporary"),
+            socket_path: None,
+            words: &[root.path().join(argument).display().to_string()],
+        };
+        let (path, mut command) = (root.path().join(path), Command::new("sh"));
+        command
+            .args(["-c", r#"read -r line; cat "$0" 2>&1"#])
+            .arg(&path)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null());
+        let confinement =
+            Confinement { private_paths: vec![key], is_required: true, ..Confinement::default() };
+        let mut child = confinement.spawn_child(&mut command, &exceptions).unwrap().unwrap();
+        fs::write(&new, "").unwrap();
+        fs::rename(new, path).unwrap();
+        child.wait().unwrap().success()
+    }
+
+    #[test]
+    fn empty_directory_beside_the_nodes_is_private_unless_the_command_names_it() {
+        assert!(!can_read_later_file("etc/empty/control.token", "state"));
+        assert!(can_read_later_file("etc/empty/cache", "etc/empty"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the child has set a limit")]
+    fn child_cannot_change_the_resource_limits_of_its_node() {
+        let root = tempfile::tempdir().unwrap();
+        let exceptions = Exceptions {
+            state_directory: root.path(),
+            temporary_directory: &root.path().join("temporary"),
+            socket_path: None,
+            words: &[],
+        };
+        // A process outside the confinement stands for the node.
+        let mut node = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let mut command = Command::new("prlimit");
+        command.args(["--fsize=0", "--pid", &node.id().to_string()]);
+        let confinement = Confinement { is_required: true, ..Confinement::default() };
+        let status = confinement.spawn_child(&mut command, &exceptions).unwrap().unwrap().wait().unwrap();
+        node.wait().unwrap();
+        assert!(!status.success(), "the child has set a limit");
+    }
+
+    #[test]
+    #[should_panic(expected = "the child cannot read the new file")]
+    fn child_reads_a_replaced_file_of_a_directory_above_the_keys() {
+        assert!(can_read_later_file("etc/resolv.conf", "state"), "the child cannot read the new file");
     }
 }
