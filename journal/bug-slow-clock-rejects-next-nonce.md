@@ -6,6 +6,14 @@
 
 **Fix.** The time of arrival is also at least the last block's slot, plus the monotonic time since its publication, plus 300 ms. The margin is 1 s if the clock is provably behind. A margin of 1 s for all would cover every ready validator, but then each endpoint would hold each rejection for a second, and a client needs the rejections of all its endpoints.
 
-**Cost.** The mean time of a rejection rose from 4 to about 100 ms. A node that lags by over 300 ms, and whose clock is behind by less than that lag, can still reject the next nonce.
+That left a node that lags by over 300 ms, and whose clock is behind by less than that lag: to it, the blocks look recent. So the bound now also uses evidence that needs no wall clock.
+A block that covers a nonce of the node did not exist when that was issued, so the chain's time is at most that block's slot plus the nonce's age. A validator takes the bound of its surveys if that is lower.
 
-**Test.** `a_slow_clock_does_not_lower_the_bound_of_the_final_slots` in `crates/api/src/clock.rs`.
+| Bound, in the simulator with 7 validators and a right clock | Above the true time by |
+|---|---|
+| The nonces alone | 414 to 498 ms, and 0 after an own proposal |
+| With the surveys | 250 ms, their rounding. It grows by 0.5 ms a second until the next survey |
+
+**Cost.** The first fix raised the mean time of a rejection from 4 to about 100 ms. The second adds up to the figures above. A block that was proposed long after its slot lowers the bound of the nonces by that delay, until the next one.
+
+**Test.** `a_slow_clock_does_not_lower_the_bound_of_the_final_slots` and its neighbour in `crates/api/src/clock.rs`, and `ready_validator_bounds_the_lag_of_a_clock_that_hides_late_blocks`. Each step of the follower's simulator checks its bound.

@@ -77,11 +77,13 @@ impl Clock {
 
     /// Returns a time after which no slot has a final block yet, at any node.
     ///
-    /// That holds if the local clock is right, or if the latest block arrived within [`PUBLICATION_LAG_MS`] of its slot.
-    pub fn get_finality_bound_ms(&self, chain_time: Option<ChainTime>) -> u64 {
+    /// That holds if the local clock is behind by at most `max_clock_lag_ms`, or if the latest block arrived within
+    /// [`PUBLICATION_LAG_MS`] of its slot.
+    pub fn get_finality_bound_ms(&self, chain_time: Option<ChainTime>, max_clock_lag_ms: u64) -> u64 {
         let (local_ms, chain_ms) = (self.get_time_ms(), chain_time.map_or(0, ChainTime::get_time_ms));
         // A clock that is behind the chain's time is wrong, and cannot show a greater lag.
-        local_ms.max(chain_ms + if local_ms < chain_ms { MAX_CLOCK_LAG_MS } else { PUBLICATION_LAG_MS })
+        let lag_ms = if local_ms < chain_ms { MAX_CLOCK_LAG_MS } else { PUBLICATION_LAG_MS };
+        (local_ms + max_clock_lag_ms).max(chain_ms + lag_ms)
     }
 
     /// Fails if `expires_at_ms` is too distant. Otherwise returns whether it has passed on the local clock.
@@ -119,19 +121,17 @@ mod tests {
             let true_ms = clock.get_time_ms();
             let chain_time = ChainTime { slot_time_ms: true_ms - lag_ms, published_at: Instant::now() };
             clock.set_offset_us(1000 * offset_ms);
-            assert!(clock.get_finality_bound_ms(Some(chain_time)) >= true_ms, "offset_ms {offset_ms}");
+            assert!(clock.get_finality_bound_ms(Some(chain_time), 0) >= true_ms, "offset_ms {offset_ms}");
         }
     }
 
     #[test]
-    #[should_panic(expected = "the bound is before the true time")]
     fn a_slow_clock_that_hides_a_greater_lag_does_not_lower_the_bound_of_the_final_slots() {
         let clock = Clock::new(&TestChain::new(4, 1).genesis);
         let chain_time = ChainTime { slot_time_ms: clock.get_time_ms() - 900, published_at: Instant::now() };
         clock.set_offset_us(-700_000);
-        let bound_ms = clock.get_finality_bound_ms(Some(chain_time));
-        clock.set_offset_us(0);
-        assert!(bound_ms >= clock.get_time_ms(), "the bound is before the true time");
+        let bound_ms = clock.get_finality_bound_ms(Some(chain_time), 700);
+        assert!(bound_ms >= chain_time.slot_time_ms + 900, "the bound is before the true time");
     }
 
     #[test]

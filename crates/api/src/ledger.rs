@@ -109,7 +109,16 @@ impl Chain {
         let Self { heights, next_slot_time_ms, chain_time, .. } = *self;
         let is_stalled_by_backlog =
             not_ready_reason == Some(NotReadyReason::FinalityStalled) && self.health.is_stalled_by_backlog();
-        Progress { heights, state, not_ready_reason, is_stalled_by_backlog, next_slot_time_ms, chain_time }
+        let max_clock_lag_ms = self.health.max_clock_lag_ms;
+        Progress {
+            heights,
+            state,
+            not_ready_reason,
+            is_stalled_by_backlog,
+            next_slot_time_ms,
+            chain_time,
+            max_clock_lag_ms,
+        }
     }
 
     fn is_health_expired(&self) -> bool {

@@ -20,6 +20,7 @@ pub(crate) struct Progress {
     pub next_slot_time_ms: u64,
     /// `None` until this process has published a block.
     pub chain_time: Option<ChainTime>,
+    pub max_clock_lag_ms: u64,
 }
 
 impl Progress {

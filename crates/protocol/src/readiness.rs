@@ -125,6 +125,14 @@ impl Readiness {
             .max(self.inherited_until_us);
         (self.health.is_voting, self.health.clock_error_ms) =
             (is_voting, clock.get_error_us(context.now) / 1000);
+        let header = &chain.get_latest().block.header;
+        if let Some(fresh_at_us) = freshness.get_fresh_time_us(header.get_height(), chain) {
+            let slot_time_ms = context.config.slots.get_time_ms(header.slot);
+            self.health.max_clock_lag_ms = context
+                .now
+                .compute_max_lag_ms(slot_time_ms, fresh_at_us)
+                .min(clock.get_max_lag_ms(context.now));
+        }
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
         let reason = self.find_reason(clock, chain, context, timers);
         self.update_up_validators(reason, (surveys, ability), links, chain, context);

@@ -25,6 +25,12 @@ impl Time {
         self.wall_us.abs_diff(earlier.wall_us.saturating_add(elapsed_us))
     }
 
+    /// The most by which the wall clock is behind a chain that had not reached `slot_time_ms` at the monotonic `fresh_at_us`.
+    pub fn compute_max_lag_ms(self, slot_time_ms: u64, fresh_at_us: u64) -> u64 {
+        let elapsed_us = self.monotonic_us.saturating_sub(fresh_at_us);
+        elapsed_us.saturating_add_signed(-self.get_age_us(slot_time_ms)).div_ceil(1000)
+    }
+
     /// The monotonic time at which the wall clock shows `time_ms`, or 0 if that is earlier.
     pub fn to_monotonic_us(self, time_ms: u64) -> u64 {
         self.monotonic_us.saturating_add_signed(-self.get_age_us(time_ms))

@@ -83,6 +83,8 @@ pub struct Health {
     pub quorum_margin: i64,
     /// Positive if the local clock is ahead, and 0 within the tolerance.
     pub clock_error_ms: i64,
+    /// The most by which the local clock can be behind the chain, by the age of a nonce that a block covers, or by a survey.
+    pub max_clock_lag_ms: u64,
     /// Whether the backlog of full certificates is at its bound, so that proposers hold back.
     pub is_backlog_full: bool,
 }

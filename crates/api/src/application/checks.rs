@@ -23,8 +23,8 @@ impl ApplicationHost {
             return Err(Refusal::Overloaded.into());
         }
         // The client may have a proof, from this node or another, of any block up to the present slot.
-        let (genesis, time_ms) =
-            (&ledger.genesis, ledger.clock.get_finality_bound_ms(ledger.get_progress().chain_time));
+        let (genesis, progress) = (&ledger.genesis, ledger.get_progress());
+        let time_ms = ledger.clock.get_finality_bound_ms(progress.chain_time, progress.max_clock_lag_ms);
         let min_slot_time_ms = genesis.get_slot_time_ms(genesis.get_slot_at(time_ms));
         let results = self.application.submit_transactions(submissions, origin, min_slot_time_ms);
         Ok(async {

@@ -293,7 +293,9 @@ impl Driver<'_> {
         node.nonce_requests.send_replies(|| follower.take_nonce_receipt());
         let not_ready_reason =
             self.drain.state.map(|_| NotReadyReason::Drained).or(follower.get_not_ready_reason());
-        let health = Health { not_ready_reason, drain: self.drain.state, ..Health::default() };
+        let max_clock_lag_ms = follower.compute_max_clock_lag_ms(node.clock.read());
+        let health =
+            Health { not_ready_reason, max_clock_lag_ms, drain: self.drain.state, ..Health::default() };
         node.publish_health(&health, follower.get_ready_until_us());
         let wake_instant = node.clock.get_wake_instant(deadline_us);
         forward_instant.unwrap_or(wake_instant).min(wake_instant).into()

@@ -307,6 +307,13 @@ impl Follower {
         self.ready_until_us
     }
 
+    /// See [`Health::max_clock_lag_ms`](tiercert_types::Health::max_clock_lag_ms).
+    pub fn compute_max_clock_lag_ms(&self, now: Time) -> u64 {
+        let compute_lag_ms =
+            |(issued_at_us, slot_time_ms)| now.compute_max_lag_ms(slot_time_ms, issued_at_us);
+        self.nonces.latest_covered.map_or(0, compute_lag_ms)
+    }
+
     /// The latest epoch that the follower has entered.
     pub fn get_epoch_info(&self) -> &Arc<EpochInfo> {
         self.replica.get_epoch_info()

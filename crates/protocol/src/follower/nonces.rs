@@ -39,6 +39,8 @@ pub struct Nonces {
     covered: Vec<(Height, u64)>,
     /// The issue time of the latest nonce that a saved block covers.
     pub fresh_at_us: Option<u64>,
+    /// The issue time of the latest nonce that any block covers, and the time of that block's slot.
+    pub latest_covered: Option<(u64, u64)>,
     pub first_covered_epoch: Option<Epoch>,
 }
 
@@ -53,6 +55,7 @@ impl Nonces {
             roots: VecDeque::new(),
             covered: Vec::new(),
             fresh_at_us: None,
+            latest_covered: None,
             first_covered_epoch: None,
         }
     }
@@ -88,6 +91,9 @@ impl Nonces {
 
     fn record_covered(&mut self, block: NonceRoot, issued_at_us: u64) {
         self.covered.push((block.height, issued_at_us));
+        if self.latest_covered.is_none_or(|(latest_us, _)| latest_us < issued_at_us) {
+            self.latest_covered = Some((issued_at_us, block.slot_time_ms));
+        }
         self.first_covered_epoch = Some(self.first_covered_epoch.unwrap_or(block.epoch).min(block.epoch));
     }
 

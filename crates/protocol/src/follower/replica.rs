@@ -23,6 +23,7 @@ use crate::interface::SyncId;
 pub struct NonceRoot {
     pub epoch: Epoch,
     pub height: Height,
+    pub slot_time_ms: u64,
     pub root: Hash,
 }
 
@@ -161,10 +162,14 @@ impl Replica {
         self.verifier.verify_block(&block, &aggregate, full)?;
         self.stream_height = height;
         if known.is_none() {
-            self.transaction_index
-                .write()
-                .insert_block(&block, self.genesis.get_slot_time_ms(block.header.slot));
-            self.nonce_roots.push(NonceRoot { epoch, height, root: self.verifier.decode_nonce_root(&block) });
+            let slot_time_ms = self.genesis.get_slot_time_ms(block.header.slot);
+            self.transaction_index.write().insert_block(&block, slot_time_ms);
+            self.nonce_roots.push(NonceRoot {
+                epoch,
+                height,
+                slot_time_ms,
+                root: self.verifier.decode_nonce_root(&block),
+            });
             self.pending.push_back((block.clone(), aggregate.clone()));
             self.outputs.push_back(FollowerOutput::Preliminary { block, aggregate });
         }

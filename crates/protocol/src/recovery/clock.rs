@@ -135,6 +135,11 @@ impl ClusterClock {
         })
     }
 
+    /// The most by which the wall clock is behind the cluster's time. It grows with the age of the best survey.
+    pub fn get_max_lag_ms(&self, now: Time) -> u64 {
+        self.survey.map_or(u64::MAX, |survey| (survey.get_lead_us(now).max(0) as u64).div_ceil(1000))
+    }
+
     /// By how much the wall clock is ahead of the cluster's time. It is 0 unless the clock is outside the bounds.
     pub fn get_error_us(&self, now: Time) -> i64 {
         let ping_lead_us = self.ping.map(|ping| ping.get_lead_us(now));

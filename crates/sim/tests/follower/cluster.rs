@@ -167,6 +167,7 @@ impl Cluster {
                     self.execute_output(index, output, now);
                 }
                 self.check_readiness(index);
+                self.check_clock_lag(index, now);
             }
         }
     }
@@ -183,6 +184,18 @@ impl Cluster {
             self.seed,
             self.now_us,
             node.progress.saved
+        );
+    }
+
+    fn check_clock_lag(&self, index: usize, now: Time) {
+        let follower = &self.nodes[index].follower;
+        let bound_ms = follower.compute_max_clock_lag_ms(Time { wall_us: 0, ..now });
+        let true_ms = self.chain.genesis.get_slot_time_ms(0) + self.now_us / 1000;
+        let is_ready = follower.get_not_ready_reason().is_none();
+        assert!(
+            !is_ready || bound_ms >= true_ms,
+            "seed {}: follower {index} has bound_ms {bound_ms}",
+            self.seed
         );
     }
 

@@ -36,6 +36,23 @@ fn clock_drift_does_not_hide_a_growing_delay() -> TestResult {
     check_refusal_and_return(&mut simulation)
 }
 
+/// The API holds back the rejections of CheckTx by that bound.
+#[test]
+fn ready_validator_bounds_the_lag_of_a_clock_that_hides_late_blocks() -> TestResult {
+    for lag_ms in [0, 700, 1000] {
+        let mut simulation = start_cluster(Config::new(7))?;
+        simulation.set_lag(0, lag_ms * MILLISECOND);
+        simulation.run_for(5 * SECOND)?;
+        wait_until_ready(&mut simulation, &[0], 9 * SECOND)?;
+        for _ in 0..50 {
+            simulation.run_for(70 * MILLISECOND)?;
+            let bound_ms = simulation.get_validator(0).unwrap().get_health().max_clock_lag_ms;
+            assert!((lag_ms..=lag_ms + 300).contains(&bound_ms), "lag_ms {lag_ms}, bound_ms {bound_ms}");
+        }
+    }
+    Ok(())
+}
+
 /// The process has never seen a timely block or a correct clock.
 #[test]
 fn slow_clock_does_not_hide_late_blocks_from_the_start() -> TestResult {
