@@ -15,6 +15,16 @@ That is one rule for CheckTx, the admission and a follower's stream.
 
 **Cost.** One task for each request, and one table entry for each transaction. A request from a follower never waits for an original, since two followers may list each other.
 
-**Not covered.** A copy that arrives after the original has ended is accepted if the pool has it. But a node that is not ready refuses it, as does CheckTx's timeout. No client can see a browser's repetition, so its documentation says so.
+**A copy after the original has ended.** A node that was not ready refused that, as did CheckTx's timeout. The node now remembers for 130 s or more what requests with `Origin` have passed on, and answers
+such a request with `timeout` for those. That takes up to 5 MiB. Beyond 200,000 transactions in that time, every refusal for a browser is `timeout`.
+A refusal before the body is parsed concerns the whole request, and in a browser the client counts that as an attempt with an unknown outcome.
 
-**Test.** `refused_copy_shares_the_outcome_of_a_waiting_original_whose_client_has_gone` in `crates/api/tests/server/outcomes.rs`.
+| Option | Verdict |
+|---|---|
+| The client reports no refusal in a browser | Complete, but a page could no longer tell an overload from a lost answer |
+| Remember the transactions of all clients | 3 million ids at the peak, and an ordinary resend to a node without a quorum would lose its 503 |
+| Remember a hash of each request | The copy's outcome must be exact for each transaction, also if the original's client has gone |
+
+**Not covered.** A copy that reaches another process: behind a load balancer, or after a restart.
+
+**Test.** `browsers_copy_is_not_refused_after_the_original_has_ended` and `refused_copy_shares_the_outcome_of_a_waiting_original_whose_client_has_gone` in `crates/api/tests/server/outcomes.rs`.

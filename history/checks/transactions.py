@@ -66,7 +66,7 @@ def list_refusals(exchange: Exchange) -> list[tuple[str, bool]]:
     ids = map(compute_transaction_id, request if exchange.operation == "batch" else [request])
     if (exchange.operation, exchange.status) != ("batch", 200):
         # A wait that ends early says that its transaction was passed on.
-        is_refused = exchange.status in REFUSAL_STATUSES and not exchange.body["error"].get("submitted")
+        is_refused = exchange.status in REFUSAL_STATUSES
         return [(item, is_refused) for item in ids]
     codes = (entry.get("error", {}).get("code") for entry in exchange.body)
     return [(item, code in REFUSAL_CODES) for item, code in zip(ids, codes, strict=False)]

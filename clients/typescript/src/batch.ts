@@ -58,7 +58,9 @@ function encodeEntry(transaction: Transaction): Uint8Array {
   return concatBytes(expiry, encodeInteger("payload_length", payload.length, 4), payload);
 }
 
+/** A browser may have repeated the request, and a node can refuse the copy before it has recognized that. */
 function isRefusal(error: unknown): boolean {
+  if (!globalThis.process?.versions?.node) return false;
   const cause = error instanceof TypeError ? (error.cause as { code?: unknown } | undefined) : undefined;
   return REFUSAL_CODES.includes(getErrorCode(error)) || CONNECT_CODES.includes(cause?.code);
 }

@@ -81,7 +81,7 @@ export class Client {
   /**
    * Submits up to 4,096 transactions of up to 1 MiB together, as `splitBatches` returns them, without waiting for
    * finality. After an `overloaded` result no later transaction has entered the pool, so resending from there keeps the order.
-   * A browser may repeat a request whose response is lost, so there only `getOutcome` shows that one was left out.
+   * If the call throws, only `getOutcome` shows that one was left out.
    *
    * The order holds at one endpoint. So until its accepted transactions have expired, the client leaves that only if it
    * fails, and not after a 429. After a change of `endpoint`, resend what is not final.

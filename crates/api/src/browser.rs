@@ -5,7 +5,7 @@
 use std::net::IpAddr;
 
 use axum::{
-    http::{HeaderValue, Method, Request, StatusCode, header, uri::Authority},
+    http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header, uri::Authority},
     response::{IntoResponse, Response},
 };
 
@@ -33,6 +33,11 @@ fn has_host_name<B>(request: &Request<B>) -> bool {
     };
     !request.uri().authority().is_none_or(is_literal)
         || !request.headers().get(header::HOST).is_none_or(is_literal_header)
+}
+
+/// Takes the headers of a POST, to which a browser always adds `Origin`.
+pub(crate) fn is_from_browser(headers: &HeaderMap) -> bool {
+    headers.contains_key(header::ORIGIN)
 }
 
 impl RequestKind {

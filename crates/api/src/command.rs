@@ -68,7 +68,7 @@ impl Command {
         submissions: Vec<Submission>,
         origin: Origin,
     ) -> (Self, oneshot::Receiver<Outcomes>) {
-        let (Origin { client, via, request_body, queued_at }, (reply, outcomes)) =
+        let (Origin { client, via, request_body, queued_at, .. }, (reply, outcomes)) =
             (origin, oneshot::channel());
         let arrival_time = queued_at.unwrap_or_else(Instant::now);
         (Self::Submit { submissions, client, arrival_time, via, request_body, reply }, outcomes)

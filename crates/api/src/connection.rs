@@ -16,8 +16,10 @@ use bytes::Bytes;
 use futures::future::AbortHandle;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tiercert_types::ClientId;
 use tokio::{
     net::TcpStream,
+    sync::{mpsc, oneshot},
     time::{Instant, sleep},
 };
 use tower::ServiceExt;
@@ -55,6 +57,8 @@ struct Activity {
     /// The connection's part of the connection limit. Without it, every request is refused.
     slot: Option<Reservation>,
     is_closed: bool,
+    /// That of the latest request.
+    client: ClientId,
     /// Requests that are routed and whose response is not yet written.
     exchange_count: usize,
     has_received_header: bool,
@@ -80,9 +84,18 @@ impl Activity {
 
 pub(crate) struct Connection {
     api: Arc<ApiState>,
+    /// For the accept loop.
+    slot_requests: mpsc::Sender<SlotRequest>,
     pub account: Arc<Account>,
     pub ended_requests: Arc<EndedRequests>,
     activity: Mutex<Activity>,
+}
+
+/// A connection above the limit that has a request of `client`. Its drop ends the wait of that request.
+pub(crate) struct SlotRequest {
+    pub connection: Arc<Connection>,
+    pub client: ClientId,
+    _reply: oneshot::Sender<()>,
 }
 
 /// Accounts for a request from the arrival of its header until the end of its response.
@@ -100,10 +113,11 @@ impl Drop for RequestGuard {
 }
 
 impl Connection {
-    pub fn new(api: Arc<ApiState>) -> Self {
+    pub fn new(api: Arc<ApiState>, slot_requests: mpsc::Sender<SlotRequest>) -> Self {
         let activity = Activity {
             slot: None,
             is_closed: false,
+            client: ClientId::default(),
             exchange_count: 0,
             has_received_header: false,
             idleness: Idleness { has_served: false, since: Instant::now() },
@@ -111,14 +125,15 @@ impl Connection {
             transfer_count: 0,
         };
         let account = Account::new(api.connection_memory.clone());
-        Self { api, account, ended_requests: Arc::default(), activity: Mutex::new(activity) }
+        Self { api, slot_requests, account, ended_requests: Arc::default(), activity: Mutex::new(activity) }
     }
 
     pub fn meter_socket(&self, socket: TcpStream) -> MeteredSocket {
         MeteredSocket::new(socket, self.account.clone(), self.ended_requests.clone())
     }
 
-    pub fn begin_request(&self, request: &mut Request<Body>) -> RequestGuard {
+    pub fn begin_request(&self, request: &mut Request<Body>, client: ClientId) -> RequestGuard {
+        self.activity.lock().client = client;
         let ended_requests = self.ended_requests.clone();
         ended_requests.begin_request();
         RequestGuard { _charge: self.account.charge_request(request), ended_requests, is_reset: false }
@@ -135,6 +150,27 @@ impl Connection {
             activity.slot = Some(self.api.connections.reserve(1)?);
         }
         Ok(())
+    }
+
+    /// Returns the client of a connection that has a slot and a request, and since when it has had no other.
+    pub fn get_holder(&self) -> Option<(ClientId, Instant)> {
+        let Activity { slot, has_received_header, client, idleness, .. } = &*self.activity.lock();
+        (slot.is_some() && *has_received_header).then_some((*client, idleness.since))
+    }
+
+    /// At the limit, asks the accept loop for the slot of a client with more connections.
+    async fn acquire_slot(self: &Arc<Self>) -> Result<()> {
+        if self.reserve_slot().is_err() {
+            let ((reply, result), client) = (oneshot::channel(), self.activity.lock().client);
+            if self
+                .slot_requests
+                .try_send(SlotRequest { connection: self.clone(), client, _reply: reply })
+                .is_ok()
+            {
+                let _ = result.await;
+            }
+        }
+        self.reserve_slot()
     }
 
     pub fn release_slot(&self) {
@@ -191,8 +227,8 @@ impl Connection {
         activity.exchange_count == 0 && now - activity.idleness.since > Duration::from_millis(timeout_ms)
     }
 
-    async fn admit_request(&self) -> Result<Reservation> {
-        self.reserve_slot()?;
+    async fn admit_request(self: &Arc<Self>) -> Result<Reservation> {
+        self.acquire_slot().await?;
         {
             let mut activity = self.activity.lock();
             (activity.has_received_header, activity.idleness.since) = (true, Instant::now());

@@ -59,13 +59,7 @@ impl ErrorCode {
 
     pub fn with_message(self, message: impl Into<Cow<'static, str>>) -> ApiError {
         ApiError {
-            error: ErrorDetail {
-                code: self,
-                message: message.into(),
-                check: None,
-                earliest_height: None,
-                submitted: false,
-            },
+            error: ErrorDetail { code: self, message: message.into(), check: None, earliest_height: None },
         }
     }
 }
@@ -89,10 +83,6 @@ pub(crate) struct ErrorDetail {
     /// With `pruned`: the lowest height that the node has.
     #[serde(skip_serializing_if = "Option::is_none")]
     earliest_height: Option<u64>,
-    /// True if the error ends the wait for a transaction that the request has passed on or found in a block.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    #[schema(required = false)]
-    submitted: bool,
 }
 
 /// The response of CheckTx.
@@ -119,15 +109,6 @@ impl ApiError {
             true => ErrorCode::Timeout.with_message(format!("{self}; the outcome is unknown")),
             false => self,
         }
-    }
-
-    /// For the end of a wait whose transaction was passed on. Clients take every 429 for a refusal.
-    pub fn mark_submitted(mut self) -> Self {
-        if self.error.code == ErrorCode::Overloaded {
-            return self.remove_refusal();
-        }
-        self.error.submitted = self.error.code.is_transient();
-        self
     }
 
     pub fn get_text_length(&self) -> usize {
@@ -237,16 +218,5 @@ impl From<PathRejection> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         ErrorCode::InvalidRequest.with_message(rejection.body_text())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn overload_after_a_submission_is_an_unknown_outcome() {
-        let error = ErrorCode::Overloaded.with_message("the queue is full").mark_submitted();
-        assert_eq!(error.get_code(), ErrorCode::Timeout);
     }
 }

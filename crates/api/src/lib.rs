@@ -30,6 +30,7 @@ mod memory;
 mod metrics;
 mod nonces;
 mod open_submissions;
+mod passed_ids;
 mod progress;
 mod recent_ids;
 mod replay;

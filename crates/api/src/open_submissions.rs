@@ -4,10 +4,12 @@
 //! original continues meanwhile, at CheckTx, at the admission or in a follower's stream.
 //!
 //! Invariant: a request refuses a transaction only after each request that had it at its arrival has refused it too.
+//! A browser's request also refuses none that an ended request of a browser has passed on.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -16,7 +18,7 @@ use tiercert_application::Origin;
 use tiercert_types::{ClientId, Hash, IdHasher, Outcome, Submission};
 use tokio::sync::watch;
 
-use crate::error::Result;
+use crate::{error::Result, passed_ids::PassedIds};
 
 /// The capacity that the table keeps without entries.
 const MIN_CAPACITY: usize = 64;
@@ -33,14 +35,19 @@ struct Holder {
     client: Option<ClientId>,
 }
 
-/// By id, the latest open request. `max_request_bytes` bounds it.
 #[derive(Default)]
-pub(crate) struct OpenSubmissions(Mutex<HashMap<Hash, Holder, IdHasher>>);
+pub(crate) struct OpenSubmissions {
+    /// By id, the latest open request. `max_request_bytes` bounds it.
+    holders: Mutex<HashMap<Hash, Holder, IdHasher>>,
+    /// What the ended requests of browsers have not refused.
+    passed_ids: Mutex<PassedIds>,
+}
 
 /// One request's part of [`OpenSubmissions`]. If it is dropped, the outcome of its copies is unknown.
 pub(crate) struct OpenRequest {
     table: Arc<OpenSubmissions>,
     client: ClientId,
+    is_from_browser: bool,
     ids: Vec<Hash>,
     /// The earlier holders of its transactions, each with the index in this request.
     originals: Vec<(usize, Holder)>,
@@ -49,10 +56,17 @@ pub(crate) struct OpenRequest {
 }
 
 impl OpenSubmissions {
+    /// Whether an open request has the transaction `id`, or a recent one of a browser may have passed it on.
+    pub fn may_have_passed(&self, id: &Hash) -> bool {
+        // A request enters `passed_ids` before it leaves `holders`.
+        let is_open = self.holders.lock().contains_key(id);
+        is_open || self.passed_ids.lock().may_contain(id, Instant::now())
+    }
+
     pub fn add_request(self: &Arc<Self>, submissions: &[Submission], origin: &Origin) -> OpenRequest {
         let ids = Vec::from_iter(submissions.iter().map(|submission| submission.id));
         let ((outcomes, receiver), mut originals) = (watch::channel(None), Vec::new());
-        let mut holders = self.0.lock();
+        let mut holders = self.holders.lock();
         for (index, &id) in ids.iter().enumerate() {
             let client = origin.via.is_empty().then_some(origin.client);
             let holder = Holder { outcomes: receiver.clone(), index, client };
@@ -67,6 +81,7 @@ impl OpenSubmissions {
         OpenRequest {
             table: self.clone(),
             client: origin.client,
+            is_from_browser: origin.is_from_browser,
             ids,
             originals,
             outcomes,
@@ -103,7 +118,13 @@ impl OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        let (own, mut holders) = (self.outcomes.subscribe(), self.table.0.lock());
+        if self.is_from_browser {
+            let outcomes = self.outcomes.borrow();
+            let is_refused = |index| outcomes.as_ref().is_some_and(|passed| passed.get(index) == Some(&None));
+            let ids = self.ids.iter().enumerate().filter(|&(index, _)| !is_refused(index));
+            self.table.passed_ids.lock().insert_ids(ids.map(|(_, id)| id), Instant::now());
+        }
+        let (own, mut holders) = (self.outcomes.subscribe(), self.table.holders.lock());
         for &id in &self.ids {
             if let Entry::Occupied(entry) = holders.entry(id)
                 && entry.get().outcomes.same_channel(&own)

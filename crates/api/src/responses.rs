@@ -1,12 +1,13 @@
 //! Holds the unread responses whose size an application or a ceremony decides, within one limit.
 //!
-//! Invariant: a response that does not fit ends larger holders before it is refused. So slow readers never keep a client
-//! that holds less from its answer, and responses of one size never end each other.
+//! Invariant: a response that does not fit ends larger holders and slow ones before it is refused. So slow readers keep no
+//! other from its answer. Responses of one size never end the one that is furthest read, which therefore completes.
 
 use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use axum::{
@@ -17,20 +18,48 @@ use axum::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tiercert_types::ClientId;
+use tokio::time::Instant;
 
 use crate::{
     error::{ErrorCode, Result},
     http2::BUFFER_BYTES,
 };
 
-/// The unread part of a response, or `None` once it is ended.
-type Buffer = Mutex<Option<Bytes>>;
+/// A holder is slow if its reader is behind the next rate by more than this time.
+const MAX_READ_LAG: Duration = Duration::from_secs(1);
+const MIN_BYTES_PER_SECOND: f64 = 1e6;
+
+struct Buffer {
+    /// It is `None` once the response is ended.
+    body: Option<Bytes>,
+    read_bytes: usize,
+}
 
 #[derive(Clone)]
 struct Holder {
     client: ClientId,
     byte_count: usize,
-    buffer: Weak<Buffer>,
+    created_at: Instant,
+    buffer: Weak<Mutex<Buffer>>,
+}
+
+impl Holder {
+    fn get_read_bytes(&self) -> usize {
+        self.buffer.upgrade().map_or(0, |buffer| buffer.lock().read_bytes)
+    }
+
+    fn compute_read_lag(&self, now: Instant) -> Duration {
+        let expected = Duration::from_secs_f64(self.get_read_bytes() as f64 / MIN_BYTES_PER_SECOND);
+        now.saturating_duration_since(self.created_at + expected)
+    }
+}
+
+/// Returns the index of the slow one of `holders` that lags most, apart from the one that is furthest read.
+fn find_slowest(holders: &[Holder], now: Instant) -> Option<usize> {
+    let (furthest, _) = holders.iter().enumerate().max_by_key(|(_, holder)| holder.get_read_bytes())?;
+    let lags = holders.iter().map(|holder| holder.compute_read_lag(now)).enumerate();
+    let slow = lags.filter(|&(index, lag)| index != furthest && lag > MAX_READ_LAG);
+    slow.max_by_key(|&(_, lag)| lag).map(|(index, _)| index)
 }
 
 pub(crate) struct UnreadResponses {
@@ -55,12 +84,19 @@ impl UnreadResponses {
         if length <= BUFFER_BYTES {
             return Ok((content_type, body).into_response());
         }
-        let buffer = Arc::new(Mutex::new(Some(body)));
+        let buffer = Arc::new(Mutex::new(Buffer { body: Some(body), read_bytes: 0 }));
         // One response of any size leaves room for others.
         let byte_count = length.min(self.max_bytes.div_ceil(2)).max(1);
-        self.add_holder(Holder { client, byte_count, buffer: Arc::downgrade(&buffer) })?;
+        self.add_holder(Holder {
+            client,
+            byte_count,
+            created_at: Instant::now(),
+            buffer: Arc::downgrade(&buffer),
+        })?;
         let chunks = (0..length).step_by(BUFFER_BYTES).map(move |offset| {
-            let body = buffer.lock().clone().ok_or(io::ErrorKind::ConnectionAborted)?;
+            let mut buffer = buffer.lock();
+            buffer.read_bytes = offset;
+            let body = buffer.body.as_ref().ok_or(io::ErrorKind::ConnectionAborted)?;
             io::Result::Ok(Bytes::copy_from_slice(&body[offset..length.min(offset + BUFFER_BYTES)]))
         });
         let body = Body::from_stream(futures::stream::iter(chunks));
@@ -80,8 +116,8 @@ impl UnreadResponses {
             };
             let candidates = kept.iter().enumerate().filter(|(_, holder)| is_larger(holder));
             // Of equal ones this is the newest, whose end wastes the least.
-            let Some((index, _)) =
-                candidates.max_by_key(|(_, holder)| (totals[&holder.client], holder.byte_count))
+            let larger = candidates.max_by_key(|(_, holder)| (totals[&holder.client], holder.byte_count));
+            let Some(index) = larger.map(|(index, _)| index).or_else(|| find_slowest(&kept, new.created_at))
             else {
                 let message =
                     format!("the validator is at its limit of {} bytes of unread responses", self.max_bytes);
@@ -91,7 +127,7 @@ impl UnreadResponses {
             *totals.entry(holder.client).or_default() -= holder.byte_count;
             ended.push(holder.buffer);
         }
-        ended.iter().filter_map(Weak::upgrade).for_each(|buffer| *buffer.lock() = None);
+        ended.iter().filter_map(Weak::upgrade).for_each(|buffer| buffer.lock().body = None);
         kept.push(new);
         *holders = kept;
         Ok(())
@@ -112,7 +148,23 @@ mod tests {
         bodies.iter().flatten().count()
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn slow_reader_gives_way_to_a_response_of_its_size_unless_it_has_read_the_most() {
+        let responses = UnreadResponses::new(12 * MIB);
+        let respond =
+            |client| responses.build_response(ClientId(client), "text/plain", vec![7; 6 * MIB].into());
+        let [mut furthest, unread] = [1, 2].map(|client| respond(client).unwrap().into_body());
+        for _ in 0..2 {
+            furthest.frame().await.unwrap().unwrap();
+        }
+        assert_eq!(respond(3).unwrap_err().get_code(), ErrorCode::Overloaded);
+        tokio::time::advance(2 * MAX_READ_LAG).await;
+        let _new = respond(3).unwrap();
+        assert_eq!(respond(4).unwrap_err().get_code(), ErrorCode::Overloaded);
+        assert!(unread.collect().await.is_err() && furthest.collect().await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn unread_responses_give_way_to_a_client_with_less_and_to_a_smaller_response() {
         let responses = UnreadResponses::new(12 * MIB);
         let respond =

@@ -1,7 +1,7 @@
 //! The accept loop: the connection limit, eviction, timeouts and shutdown.
 
 use std::{
-    collections::{BinaryHeap, HashMap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap},
     io,
     net::IpAddr,
     pin::pin,
@@ -27,7 +27,7 @@ use tokio::{
 use crate::{
     application::ApplicationHost,
     command::Command,
-    connection::{Connection, handle_request},
+    connection::{Connection, SlotRequest, handle_request},
     descriptors::Descriptors,
     forwarded::{find_forwarded_address, is_trusted},
     http2::{BUFFER_BYTES, serve_http2},
@@ -41,6 +41,10 @@ use crate::{
 const LISTEN_BACKLOG: i32 = 4096;
 /// Connections above the limit that are accepted in order to be refused with 429.
 const MAX_OVERFLOW_CONNECTIONS: usize = 32;
+/// The requests of those connections that wait for one search of the accept loop.
+const MAX_SLOT_REQUESTS: usize = 1024;
+/// A client for which that search has failed gets no other within about this time.
+const REFUSAL_DURATION: Duration = Duration::from_millis(100);
 /// The delay before the next attempt while no connection can be accepted.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// One search for idle connections closes up to this part of the limit, to amortize the search.
@@ -62,6 +66,7 @@ pub async fn serve(
     listener.set_nonblocking(true)?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     let listener = TcpListener::from_std(listener)?;
+    let (slot_sender, slot_requests) = mpsc::channel(MAX_SLOT_REQUESTS);
     let api = Arc::new(ApiState::new(
         ledger,
         application,
@@ -69,10 +74,10 @@ pub async fn serve(
         limits,
         descriptors.compute_budget().client_count,
     ));
-    let mut server = Server::new(api.clone(), trusted_proxies.into());
+    let mut server = Server::new(api.clone(), trusted_proxies.into(), slot_sender);
     let run = async {
         tokio::select! {
-            () = server.accept_connections(listener, &descriptors) => {}
+            () = server.accept_connections(listener, &descriptors, slot_requests) => {}
             _ = shutdown => {}
         }
         api.ledger.begin_shutdown();
@@ -106,16 +111,37 @@ struct Server {
     /// The connections that have not been told to close.
     connections: HashMap<task::Id, (Arc<Connection>, AbortHandle)>,
     threads: ConnectionThreads,
+    slot_sender: mpsc::Sender<SlotRequest>,
+    /// The clients for which a search since that time has found no slot.
+    refused: (Instant, BTreeSet<ClientId>),
 }
 
 impl Server {
-    fn new(api: Arc<ApiState>, trusted_proxies: Arc<[IpAddr]>) -> Self {
+    fn new(
+        api: Arc<ApiState>,
+        trusted_proxies: Arc<[IpAddr]>,
+        slot_sender: mpsc::Sender<SlotRequest>,
+    ) -> Self {
         let (router, threads) = (build_router(api.clone()), ConnectionThreads::new(api.limits.max_threads));
-        Self { api, router, trusted_proxies, tasks: JoinSet::new(), connections: HashMap::new(), threads }
+        Self {
+            api,
+            router,
+            trusted_proxies,
+            tasks: JoinSet::new(),
+            connections: HashMap::new(),
+            threads,
+            slot_sender,
+            refused: (Instant::now(), BTreeSet::new()),
+        }
     }
 
     /// Never returns. Sets no timer while there is no connection.
-    async fn accept_connections(&mut self, listener: TcpListener, descriptors: &Descriptors) {
+    async fn accept_connections(
+        &mut self,
+        listener: TcpListener,
+        descriptors: &Descriptors,
+        mut slot_requests: mpsc::Receiver<SlotRequest>,
+    ) {
         let api = self.api.clone();
         let limits = &api.limits;
         let shortest_timeout_ms = limits.io_timeout_ms.min(limits.idle_timeout_ms);
@@ -136,6 +162,10 @@ impl Server {
                 },
                 Some(result) = self.tasks.join_next_with_id() => {
                     self.close_connection(result.map_or_else(|error| error.id(), |(id, ())| id));
+                }
+                Some(request) = slot_requests.recv() => {
+                    let others = std::iter::from_fn(|| slot_requests.try_recv().ok()).take(MAX_SLOT_REQUESTS);
+                    self.transfer_slots(Vec::from_iter(others.chain([request])));
                 }
                 () = sleep(ACCEPT_RETRY_DELAY), if !can_accept => self.evict_idle_connections(),
                 () = descriptors.changed.notified() => self.set_connection_limit(descriptors.compute_budget().client_count),
@@ -163,7 +193,7 @@ impl Server {
         // Without it the kernel queues megabytes for a client that does not read.
         #[cfg(target_os = "linux")]
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(4 * BUFFER_BYTES as u32);
-        let connection = Arc::new(Connection::new(self.api.clone()));
+        let connection = Arc::new(Connection::new(self.api.clone(), self.slot_sender.clone()));
         if connection.reserve_slot().is_err() {
             self.evict_idle_connections();
         }
@@ -187,7 +217,7 @@ impl Server {
                 let address = forwarded.or(addresses.map(|(peer, _)| peer.ip()));
                 let client = address.map(ClientId::from).unwrap_or_default();
                 request.extensions_mut().insert(client);
-                let guard = shared.begin_request(&mut request);
+                let guard = shared.begin_request(&mut request, client);
                 Box::pin(
                     REQUEST_CLIENT
                         .scope(client, handle_request(shared.clone(), guard, router.clone(), request)),
@@ -259,6 +289,39 @@ impl Server {
         let batch =
             candidates.into_iter().take_while(|(idleness, _)| idleness.has_served == first.has_served);
         self.evict_connections(batch.take(batch_size).map(|(_, id)| id));
+    }
+
+    /// Gives each of `requests` the slot of the latest request of the client with the most connections, if that then still
+    /// has more than the requester.
+    fn transfer_slots(&mut self, mut requests: Vec<SlotRequest>) {
+        if self.refused.0.elapsed() > REFUSAL_DURATION {
+            self.refused = (Instant::now(), BTreeSet::new());
+        }
+        requests.retain(|request| !self.refused.1.contains(&request.client));
+        if requests.is_empty() {
+            return;
+        }
+        let mut holders = BTreeMap::<_, BinaryHeap<_>>::new();
+        for (id, (connection, _)) in &self.connections {
+            if let Some((client, since)) = connection.get_holder() {
+                holders.entry(client).or_default().push((since, *id));
+            }
+        }
+        let Some((&heaviest, _)) = holders.iter().max_by_key(|(_, ids)| ids.len()) else { return };
+        let mut victims = holders.remove(&heaviest).expect("the heaviest client is a holder");
+        let mut counts = BTreeMap::from_iter(holders.iter().map(|(client, ids)| (*client, ids.len())));
+        for request in requests {
+            let count = counts.entry(request.client).or_default();
+            // Another thread may take a free slot first.
+            while request.connection.reserve_slot().is_err() {
+                if request.client == heaviest || victims.len() <= *count + 2 {
+                    self.refused.1.insert(request.client);
+                    break;
+                }
+                self.evict_connections(victims.pop().map(|(_, id)| id));
+            }
+            *count += 1;
+        }
     }
 
     /// Leaves a margin below `max_connection_bytes`, to amortize the search.

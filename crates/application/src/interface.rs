@@ -72,6 +72,8 @@ pub struct Origin {
     pub client: ClientId,
     /// The request's `tiercert-via` header, or empty.
     pub via: Bytes,
+    /// A browser may repeat the request without the knowledge of its page.
+    pub is_from_browser: bool,
     /// Its part of `max_request_bytes` accounts for the request's transactions, also if the client has gone.
     pub request_body: Bytes,
     /// When the request began to wait for CheckTx, if it has.

@@ -24,6 +24,7 @@ use super::{
     transactions::Accepted,
 };
 use crate::{
+    browser::is_from_browser,
     client_budget::Lease,
     error::{ApiError, ErrorCode, Result},
     json::append_json,
@@ -103,9 +104,10 @@ fn parse_batch(
 fn find_candidates(
     api: &ApiState,
     transactions: Vec<Result<Transaction>>,
+    ids: Vec<Hash>,
     is_strict: bool,
 ) -> (Vec<Result<Candidate>>, Vec<Submission>) {
-    let mut ids = Transaction::compute_ids(transactions.iter().flatten()).into_iter();
+    let mut ids = ids.into_iter();
     let (progress, mut submissions) = (api.ledger.get_progress(), Vec::with_capacity(transactions.len()));
     let mut refusal: Option<ApiError> = None;
     let candidates = transactions.into_iter().map(|transaction| {
@@ -195,18 +197,29 @@ pub(super) async fn submit_batch(
     let charge_entries = |count| api.uploads.charge_submission(body.clone(), client, count, via.len());
     // Until the response is built, `request_body` accounts for `candidates`.
     let (request_body, transactions) = parse_batch(&api, &headers, &body, charge_entries)?;
-    let (mut candidates, submissions) = find_candidates(&api, transactions, is_strict_batch(&via));
+    let ids = Transaction::compute_ids(transactions.iter().flatten());
+    let (is_from_browser, mut repeatable_ids) = (is_from_browser(&headers), Vec::new());
+    if is_from_browser {
+        let indices = transactions.iter().enumerate().filter(|(_, result)| result.is_ok());
+        repeatable_ids.extend(indices.map(|(index, _)| index).zip(ids.iter().copied()));
+    }
+    let (mut candidates, submissions) = find_candidates(&api, transactions, ids, is_strict_batch(&via));
     let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
     let (deadline, mut submitted_length) = (Instant::now() + Duration::from_millis(timeout_ms), 0);
     if !submissions.is_empty() {
         let _lease = charge_errors(&api, client, &mut candidates);
-        let origin = Origin { client, via, request_body: request_body.clone(), queued_at: None };
+        let origin =
+            Origin { client, via, is_from_browser, request_body: request_body.clone(), queued_at: None };
         submitted_length =
             apply_outcomes(&api, &mut candidates, submit_to_pool(&api, submissions, origin, deadline).await);
     }
     if candidates.iter().flatten().any(|candidate| candidate.standing.needs_inclusion()) {
         let _lease = charge_errors(&api, client, &mut candidates);
         confirm_inclusions(&api, &mut candidates, client, deadline).await;
+    }
+    if let Some((index, _)) = repeatable_ids.iter().rfind(|(_, id)| api.open_submissions.may_have_passed(id))
+    {
+        submitted_length = submitted_length.max(index + 1);
     }
     // A transient code states that no later transaction was passed on.
     for error in candidates[..submitted_length].iter_mut().filter_map(|result| result.as_mut().err()) {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use axum::{
     Extension, Json,
     extract::State,
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tiercert_application::Origin;
 use tiercert_types::{ClientId, Hash, Height, Level, ResultProof, Submission, Transaction, TransactionProof};
@@ -20,6 +21,7 @@ use super::{
     support::{Api, LevelQuery, PathResult, QueryResult, allow_caching, parse_id, parse_json},
 };
 use crate::{
+    browser::is_from_browser,
     client_budget::Lease,
     error::{ApiError, ErrorCode, Result},
     jobs::MAX_READ_DELAY,
@@ -151,13 +153,18 @@ impl<'a> Wait<'a> {
     }
 
     /// Also returns the result of [`Candidate::apply_outcome`].
-    async fn submit_transaction(&self, transaction: Transaction, body: Bytes) -> Result<(Candidate, bool)> {
+    async fn submit_transaction(
+        &self,
+        transaction: Transaction,
+        body: Bytes,
+        is_from_browser: bool,
+    ) -> Result<(Candidate, bool)> {
         let (&Self { api, client, id, .. }, expires_at_ms) = (self, transaction.expires_at_ms);
         let standing = Standing::find(&api.ledger, &api.ledger.get_progress(), &id, expires_at_ms)?;
         let (mut candidate, mut is_known) = (Candidate { id, expires_at_ms, standing }, true);
         if standing.needs_pool() {
             let request_body = api.uploads.charge_submission(body, client, 1, 0)?;
-            let origin = Origin { client, request_body, ..Origin::default() };
+            let origin = Origin { client, request_body, is_from_browser, ..Origin::default() };
             let submissions = vec![Submission { id, transaction, gas_wanted: 0 }];
             let outcome = submit_to_pool(api, submissions, origin, self.deadline).await.remove(0);
             is_known = candidate.apply_outcome(&api.ledger, outcome)?;
@@ -184,6 +191,7 @@ pub(super) async fn submit_transaction(
     State(api): Api,
     Extension(client): Extension<ClientId>,
     query: QueryResult<SubmitQuery>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response> {
     let query = query?.0;
@@ -199,11 +207,16 @@ pub(super) async fn submit_transaction(
     let transaction = submission.into_transaction(&api.ledger)?;
     let (id, expires_at_ms) = (transaction.compute_id(), transaction.expires_at_ms);
     let mut wait = Wait::new(&api, client, id, Some(expires_at_ms), query.timeout_ms);
+    let is_from_browser = is_from_browser(&headers);
+    let convert_error = |error: ApiError| match is_from_browser && api.open_submissions.may_have_passed(&id) {
+        true => error.remove_refusal(),
+        false => error,
+    };
     if query.wait.is_some() {
         // A request that is refused for too many waits must not add its transaction to the load.
-        wait.reserve_slot()?;
+        wait.reserve_slot().map_err(convert_error)?;
     }
-    let submission = wait.submit_transaction(transaction, body);
+    let submission = wait.submit_transaction(transaction, body, is_from_browser).map_err(convert_error);
     let Some(level) = query.wait else {
         let (candidate, is_known) = submission.await?;
         if !is_known {
@@ -227,7 +240,7 @@ pub(super) async fn submit_transaction(
     if candidate.standing == Standing::Evicted {
         response
     } else {
-        response.map_err(ApiError::mark_submitted)
+        response.map_err(ApiError::remove_refusal)
     }
 }
 

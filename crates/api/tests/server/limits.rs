@@ -17,6 +17,7 @@ use crate::{
         Reply, build_get, build_request, build_submission, connect_http1, connect_http2, read_until_closed,
         send_raw, wait_until,
     },
+    outcomes::set_client,
     validator::{Validator, build_transactions},
 };
 
@@ -77,6 +78,19 @@ async fn a_connection_past_the_limit_is_refused_while_all_others_are_busy() {
     for stream in &mut streams {
         stream.expect_height(1).await;
     }
+}
+
+#[tokio::test]
+async fn light_client_displaces_busy_connections_of_one_that_has_all() {
+    let validator = Validator::start_with_limits(Limits { max_connections: 8, ..Limits::default() });
+    let mut streams = Vec::new();
+    for client in [[1; 8].as_slice(), &[2; 3]].concat() {
+        streams.push(validator.open_stream(set_client(build_get(STREAM_PATH), client)).await);
+    }
+    for client in [1, 2] {
+        validator.send(set_client(build_get("/v1/status"), client)).await.assert_error(429, "overloaded");
+    }
+    assert_eq!(validator.send(set_client(build_get("/v1/status"), 3)).await.status, 200);
 }
 
 #[tokio::test]
@@ -240,5 +254,5 @@ async fn a_wait_for_a_stalled_protocol_thread_ends_with_its_timeout_or_with_the_
         .assert_error(504, "timeout");
     assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
     validator.set_state(State::NoQuorum);
-    long_wait.await.unwrap().assert_error(503, "no_quorum");
+    assert!(long_wait.await.unwrap().assert_error(504, "timeout").contains("cannot reach a quorum"));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde_json::{Value, json};
+use serde_json::json;
 use tiercert_api::{Command, Limits, Outcome};
 use tiercert_types::{Block, Refusal, State, Transaction, batch::MAX_BATCH_LENGTH};
 use tokio::time::sleep;
@@ -35,7 +35,7 @@ fn send_outcomes(command: Command, outcomes: &[Outcome]) {
     let _ = reply.send(outcomes.to_vec());
 }
 
-fn set_client(mut request: TestRequest, client: u8) -> TestRequest {
+pub fn set_client(mut request: TestRequest, client: u8) -> TestRequest {
     request.headers_mut().insert("x-forwarded-for", format!("192.0.2.{client}").parse().unwrap());
     request
 }
@@ -114,7 +114,7 @@ async fn strict_batch_ends_at_an_expiry_that_is_too_distant() {
 }
 
 #[tokio::test]
-async fn wait_outlasts_an_unknown_outcome_and_its_refusal_shows_the_submission() {
+async fn wait_outlasts_an_unknown_outcome_and_ends_without_a_refusal() {
     let (mut validator, transactions) = (start_without_replies(), build_transactions(3, 8));
     let mut requests = Vec::new();
     for transaction in &transactions[..2] {
@@ -124,9 +124,33 @@ async fn wait_outlasts_an_unknown_outcome_and_its_refusal_shows_the_submission()
     validator.save_block(None, &transactions[..1]);
     assert_eq!(requests.remove(0).await.unwrap().status, 200);
     validator.set_state(State::NoQuorum);
-    assert_eq!(requests.remove(0).await.unwrap().parse::<Value>(503)["error"]["submitted"], true);
-    let refusal = validator.send(build_submission("?wait=full", &transactions[2])).await;
-    assert_eq!(refusal.parse::<Value>(503)["error"].get("submitted"), None);
+    requests.remove(0).await.unwrap().assert_error(504, "timeout");
+    validator.send(build_submission("?wait=full", &transactions[2])).await.assert_error(503, "no_quorum");
+}
+
+#[tokio::test]
+async fn browsers_copy_is_not_refused_after_the_original_has_ended() {
+    let (validator, transactions) = (start_without_replies(), build_transactions(3, 8));
+    let set_origin = |mut request: TestRequest| {
+        request.headers_mut().insert("origin", "https://wallet.example".parse().unwrap());
+        request
+    };
+    let (build_batch, refusal) =
+        (|| set_origin(build_submission("/batch", &transactions)), Outcome::Refused(Refusal::Overloaded));
+    let original = validator.spawn_request(build_batch());
+    send_outcomes(take_command(&validator).await, &[Outcome::Accepted, Outcome::Unknown, refusal]);
+    original.await.unwrap();
+    let copy = validator.spawn_request(build_batch());
+    send_outcomes(take_command(&validator).await, &[refusal; 3]);
+    assert_eq!(parse_results(&copy.await.unwrap()), ["timeout", "timeout", "overloaded"]);
+    validator.set_state(State::Syncing);
+    assert_eq!(parse_results(&validator.send(build_batch()).await), ["timeout", "timeout", "syncing"]);
+    for (index, status, code) in [(0, 504, "timeout"), (2, 503, "syncing")] {
+        validator
+            .send(set_origin(build_submission("", &transactions[index])))
+            .await
+            .assert_error(status, code);
+    }
 }
 
 #[tokio::test]

@@ -99,7 +99,7 @@ async fn waits_end_when_readiness_expires_without_the_protocol_thread() {
     validator.wait_for_metric(WAITS, 2.0).await;
     validator.ledger.set_health(&build_health(None), SteadyInstant::now() + Duration::from_millis(200));
     for request in requests {
-        request.await.unwrap().assert_error(503, "no_quorum");
+        assert!(request.await.unwrap().assert_error(504, "timeout").contains("cannot reach a quorum"));
     }
 }
 
@@ -252,10 +252,10 @@ async fn waits_end_and_submissions_are_refused_when_the_state_leaves_ready() {
         });
         validator.wait_for_metric(WAITS, 2.0).await;
         validator.set_state(state);
+        let cause = validator.send(build_submission("", &transactions[1])).await.assert_error(503, code);
         for request in requests {
-            request.await.unwrap().assert_error(503, code);
+            assert!(request.await.unwrap().assert_error(504, "timeout").starts_with(&cause));
         }
-        validator.send(build_submission("", &transactions[1])).await.assert_error(503, code);
     }
 }
 
