@@ -5,7 +5,7 @@
 **Symptom.** A client sent `[too cheap, first, second]`. One upstream had a higher minimum fee and rejected `first`, and `second` became final before it.
 
 **Cause.** The follower asked an upstream to end a batch at a rejection only as an exception: for a resend, without an abandoned entry, for six blocks, over HTTP, and for a rejection by CheckTx.
-Each condition left a variant. Reading showed two more. In a first attempt, one upstream could skip a transaction that the next then accepted. And the answer that showed such a skip could be lost.
+Each condition left a variant. Reading showed two more. In a first attempt, one upstream could skip a transaction that the next then accepted, which real processes confirmed without any fault. And the answer that showed such a skip could be lost.
 
 **Fix.** The exception is now the rule: every batch is strict. An upstream passes an entry only after the follower has *skipped* it, and no waiting request reports a skipped entry as accepted.
 That holds whatever an upstream rejects, and whichever answers are lost. It covers too much gas, a distant expiry, a leaver's peers, and a follower between two others, which passes a rejection back.

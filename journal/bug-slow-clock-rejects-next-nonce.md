@@ -14,6 +14,6 @@ A block that covers a nonce of the node did not exist when that was issued, so t
 | The nonces alone | 414 to 498 ms, and 0 after an own proposal |
 | With the surveys | 250 ms, their rounding. It grows by 0.5 ms a second until the next survey |
 
-**Cost.** The first fix raised the mean time of a rejection from 4 to about 100 ms. The second adds up to the figures above. A block that was proposed long after its slot lowers the bound of the nonces by that delay, until the next one.
+**Cost.** The first fix raised the mean time of a rejection from 4 to about 100 ms. With the second, a follower 700 ms behind rejected 0 of 12 next nonces, against 11. A validator's rejection took 287 ms at the mean, against 325, in one run each on an overloaded machine. A block that was proposed long after its slot lowers the bound of the nonces by that delay, until the next one.
 
 **Test.** `a_slow_clock_does_not_lower_the_bound_of_the_final_slots` and its neighbour in `crates/api/src/clock.rs`, and `ready_validator_bounds_the_lag_of_a_clock_that_hides_late_blocks`. Each step of the follower's simulator checks its bound.
