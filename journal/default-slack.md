@@ -40,21 +40,58 @@ That would meet both goals, and was not built. A voter needs the earlier bodies 
 the latest final block for the schedule, and the log, the delivery and the memory bounds all assume that its votes follow its stored blocks without a gap. That changes the voting rules and their models.
 Votes for empty blocks alone would need less, but transactions would wait just as long.
 
-## Cost and limits
+## The first version was reverted
 
-- A slow region of that size lowers the chain's rate to what it can follow, and the rest is refused. The sources log that.
-- After 50 s of that load, one seed paused for **5.9 s,** although the region lacked under 0.5 MB. That is not traced. The region stayed 1 to 6 heights behind, so the limit stayed near its lowest value.
-- The first 15 s of a sudden load still leave that region up to 6 MB behind, so a failure then pauses for longer. That was not measured.
-- A region of one validator, a region below f/2, and one that receives less than the lowest limit still fall behind without bound.
-- A report is an acknowledgement with sequence 0, which 0.5.0 ignores. Its sources keep their rate.
-- None of this has run on real processes with limited links.
-
-## Undone
-
-The design above is commit 64d6b23f, and **is reverted,** with its tests. An independent test, by a model, paused two of seven validators for 1.5 s at a time, on unlimited links. The rate fell from 6,000 transactions
+The design above is commit 64d6b23f, and was reverted. An independent test, by a model, paused two of seven validators for 1.5 s at a time, on unlimited links. The rate fell from 6,000 transactions
 a second to 400, and was under 1,500 still 18 s after the last pause, in 3 of 3 runs. 0.5.0 carried the whole load. One of six single pauses of 1.6 s did the same for 14 s.
 
 A lag of two heights for half a slot counted as a slow link, an absence did not end that state, and the reported rate included the paused time. Pauses are an ordinary fault, and the pause of 55 s needs a load above
 a region's links and a second failure, so the old bug is the lesser one.
 
-**Next:** count a gap between two passes as an absence, let an absence end the state `TooSlow`, and test with pausing hosts. The faulty region that takes more than half of the rate would remain.
+## Only evidence of a slow link counts
+
+The second version keeps the sources' side, and replaces the reporter's test. Sixteen validators carry 2.6 MB/s on fast links, and one region has the fault, for 20 s. The figure is the number of reports, with one seed.
+
+| Fault of the region | First version | Step 1 | Step 2 | Step 3 |
+|---|---|---|---|---|
+| Paused for 1.5 s of each 1.8 | 90 | 0 | 0 | 0 |
+| Partitioned likewise | 1,751 | 20 | 0 | 0 |
+| Partitioned for 0.3 s of each 2.8 | 350 | 12 | 12, from one validator | The same |
+| Partitioned for 12 s | 53 | 31 | 0 | 0 |
+| Delays its messages by 1.5 s | 1,777 | 385 | 1,578 | 1,159 |
+| A processor that is 50 times slower | 790 | 0 | 0 | 0 |
+| A host that pauses for 300 ms of each 330 | 35 | 0 | 0 | 0 |
+| Restarted, or a disk of 1 MB/s for each validator | 0 | 0 | 0 | 0 |
+
+1. A new lag counts only if stripes have arrived without a gap of 400 ms since it began, and no view was overdue shortly before. Late timers or slow syncs end the reports. An old lag must **grow,** by more than absences explain.
+   The first version took a catch-up that gained too slowly for a slow link.
+2. A first report needs a lag of 4 heights, not 2, and an overdue view counts only with a gap in the stripes. The worst pause rose from 4.1 s in three seeds to 5.0 s in eight. A longer wait at a lag of 2 had a median of 4.6 s.
+3. Reports end after 7 slots unless the lag exceeds the maximum backlog. Only then does a small lag count again for 30 s. **Wrong guess:** that a delay gives a constant lag. It grew to 12 heights, probably since the requests are delayed too.
+4. So a shortest round trip above 833 ms counts as another bottleneck. No limit would let a quorum use such a validator. The delayed region then sent no report, also with 350 and 700 ms.
+
+With all four, no transaction is refused in any of these cases: see the tests `*_costs_no_rate`. [The bug](bug-paused-region-throttles-chain.md) has the run on real processes.
+
+## The designs again
+
+The region has links of 10 Mbit/s, and another region fails after 20 s. Three seeds each, at step 1, and eight for the kept design.
+
+| Design | Mean rate, MB/s | Pause, s |
+|---|---|---|
+| No limit | 2.47 to 2.49 | 51 to 66 |
+| Never below about half of the load | 1.29 to 1.35 | 17 to 23 |
+| A third of the reported rate in place of a sixth | 0.51 to 0.59 | 5.4 to 6.0 |
+| **Kept** | 0.52 to 0.58 | **2.6 to 5.0** |
+
+A bound on the backlog's duration would not save half of the rate either: whatever the backlog, the mean rate cannot exceed the link's 1.15 MB/s. A budget of time for the limit would leave a faulty region half of the time, but a
+correct one would fall behind without bound in the other half, and each new source would start with a full budget. Neither was built.
+
+On real processes, two of seven validators had links of 10 Mbit/s under 2.6 MB/s for 20 s, and then a third was paused. Finality paused for **3.0 s,** in one run. The limit began 4 s after the links had slowed, and the rate fell to 0.22 MB/s.
+
+## Cost and limits
+
+- A slow region of that size lowers the chain's rate to what it can follow, and the rest is refused. A faulty one can do the same. The sources log its first validator.
+- So `scenarios/links/slow-region.toml` carries **3.5 Mbit/s in place of 18.4,** in one run each on a saturated machine. Both runs missed its limits on the slowest round, with 2.2 s, and on failed transactions, with 64 and before 31.
+- **The goal of 5 s is missed** in the first seconds of a load: after 6 s of it, the pause was 7.7 to 11.7 s, at step 1. After 35 s, one of three seeds paused for 5.7 s. If the region was restarted under the load, the pause
+  60 s later was 4.3 and 7.7 s.
+- A region of one validator, a region below f/2, one that receives less than the lowest limit, and one whose processors or disks are too slow still fall behind without bound.
+- A report is an acknowledgement with sequence 0, which 0.5.0 ignores. Its sources keep their rate. A report counts only from its own validator, since a combiner of 0.5.0 would pass on that of a faulty one.

@@ -437,13 +437,23 @@ fn returning_validator_gains_on_a_link_of_1_5_times_the_load() {
     });
 }
 
-/// One of four regions has links of half the load. After 20 s another region fails, so every quorum needs the slow one.
-fn start_with_needed_slow_region(trial: &mut Trial, max_block_bytes: usize) -> Result<Run<'_>, Violation> {
+/// One of four regions has links of half the load, which lasts for `duration_s`.
+fn start_with_slow_region(
+    trial: &mut Trial,
+    max_block_bytes: usize,
+    duration_s: u64,
+) -> Result<Run<'_>, Violation> {
     let mut config = build_four_regions(16);
     config.parameters.max_block_bytes = max_block_bytes;
     let path = Path { jitter: Duration::from_millis(2), loss_probability: 0.001, ..Path::default() };
     let mut run = start_on_links(trial, config, &[1000, 1000, 1000, 10], path, QUEUE_POLICY)?;
-    run.apply_load(&[Sender::new(0..3, 2_600_000, MEDIUM_BYTES)], 20)?;
+    run.apply_load(&[Sender::new(0..3, 2_600_000, MEDIUM_BYTES)], duration_s)?;
+    Ok(run)
+}
+
+/// After 20 s another region fails, so every quorum needs the slow one.
+fn start_with_needed_slow_region(trial: &mut Trial, max_block_bytes: usize) -> Result<Run<'_>, Violation> {
+    let mut run = start_with_slow_region(trial, max_block_bytes, 20)?;
     [0, 4, 8, 12].into_iter().for_each(|process| run.simulation.crash(process));
     Ok(run)
 }
@@ -461,18 +471,27 @@ fn finality_survives_the_loss_of_a_region_if_a_cap_lets_a_slow_one_keep_up() {
     });
 }
 
-/// Its links need 42 s for the load, of which 20 have passed.
+/// Its links would need 42 s for the load, so the chain slows down for it.
 #[test]
-fn lagging_region_refuses_requests_and_ends_the_pause_of_a_quorum_that_needs_it() {
+fn quorum_that_suddenly_needs_a_slow_region_pauses_briefly() {
     run_trials(1, |trial| {
         let mut run = start_with_needed_slow_region(trial, Parameters::default().max_block_bytes)?;
+        run.simulation.run_for(2 * SECOND)?;
+        let pause_us = 2 * SECOND + run.simulation.wait_for_new_block(&[1], Level::Full, 200 * SECOND)?;
+        run.trial.record_figure("pause (ms)", pause_us / MILLISECOND, 5000);
+        Ok(())
+    });
+}
+
+#[test]
+fn lagging_region_refuses_requests() {
+    run_trials(1, |trial| {
+        let mut run = start_with_slow_region(trial, Parameters::default().max_block_bytes, 6)?;
         for process in [3, 7, 11, 15] {
             let transaction = run.simulation.create_transaction(100, 10_000);
             assert_eq!(run.simulation.submit(process, &transaction), Some(Err(Refusal::Syncing)));
+            run.trial.record_figure(FINAL_LAG, get_lag(&run.simulation, process), 15);
         }
-        run.simulation.run_for(2 * SECOND)?;
-        let pause_us = 2 * SECOND + run.simulation.wait_for_new_block(&[1], Level::Full, 200 * SECOND)?;
-        run.trial.record_figure("pause (s)", pause_us / SECOND, 85);
         Ok(())
     });
 }

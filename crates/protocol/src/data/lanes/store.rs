@@ -270,6 +270,8 @@ pub struct Store {
     final_count: u64,
     /// The batches that the cut of the current view names.
     pub reserved_ids: BTreeSet<BatchId>,
+    /// What a [slow region](super::slack) allows all lanes in one slot.
+    pub slack_bytes: Option<usize>,
 }
 
 impl Store {
@@ -353,7 +355,8 @@ impl Store {
         let amounts = Vec::from_iter(self.lanes.values_mut().map(|lane| lane.slot_bytes.sum_bytes(context)));
         let own_bytes =
             self.lanes.get_mut(&context.config.index).map_or(0, |own| own.slot_bytes.sum_bytes(context));
-        exceeds_share(own_bytes, &amounts, context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100)
+        let max_bytes = context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100;
+        exceeds_share(own_bytes, &amounts, self.slack_bytes.unwrap_or(max_bytes))
     }
 
     pub fn insert_batch(
