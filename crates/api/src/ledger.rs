@@ -81,7 +81,7 @@ struct Chain {
     chain_time: Option<ChainTime>,
     health: Health,
     ready_until: SteadyInstant,
-    /// `None` until the protocol thread has run.
+    /// `None` until the protocol thread has run, and from a follower's promotion until it has run again.
     health_updated_at: Option<Instant>,
     is_shutting_down: bool,
     /// Both queues hold consecutive heights and end at the preliminary height.
@@ -349,7 +349,12 @@ impl Ledger {
 
     /// `None` makes the role that of a follower.
     pub fn set_validator_index(&self, validator_index: Option<ValidatorIndex>) {
-        self.chain.lock().validator_index = validator_index;
+        let mut chain = self.chain.lock();
+        let was_follower = std::mem::replace(&mut chain.validator_index, validator_index).is_none();
+        // A follower's health says nothing about the vote log or the quorum.
+        if was_follower && validator_index.is_some() {
+            chain.health_updated_at = None;
+        }
     }
 
     pub fn get_epoch_info(&self) -> Arc<EpochInfo> {

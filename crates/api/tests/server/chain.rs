@@ -243,6 +243,18 @@ async fn the_reason_the_clock_error_and_the_overload_expire_without_the_protocol
 }
 
 #[tokio::test]
+async fn a_promoted_follower_has_no_vote_log_until_the_validator_reports_one() {
+    let validator = Validator::start();
+    validator.ledger.set_validator_index(None);
+    validator.set_state(State::Ready);
+    validator.ledger.set_validator_index(Some(ValidatorIndex(0)));
+    assert_eq!(validator.ledger.get_status().vote_log, None);
+    validator.set_state(State::Ready);
+    validator.ledger.set_validator_index(Some(ValidatorIndex(1)));
+    assert!(validator.ledger.get_status().vote_log.is_some());
+}
+
+#[tokio::test]
 async fn the_status_has_no_vote_log_and_no_quorum_before_the_protocol_thread_has_run() {
     let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
     let (_writer, reader, _) =
