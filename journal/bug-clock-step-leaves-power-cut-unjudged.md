@@ -16,6 +16,7 @@ within 1.5 s of its last event, whatever its clock shows when it rejoins.
 | Ignoring steps below 25 ms | A voter may use all of that tolerance, and the next step has 30 ms |
 | Counting every certificate of a process that lost power | Its host may have lost power long after the signer's host had rejoined |
 
-**Tests.** `crates/bench/tests/histories/clock_steps.rs`. No real power cut has been run with the fix.
+**Tests.** `crates/bench/tests/histories/clock_steps.rs`. Three hosts on one machine were killed, audited and restarted, and one was then stepped by 21 ms: exit status 1 before, and 0 now.
+With -20 s, only P5 is unverified. No real power cut has been run with the fix.
 
 **Cost.** After a step of size S, the votes within S of a rejoin or an injected restart are not compared with the disks. No limit is met after any step, as before.

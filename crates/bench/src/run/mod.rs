@@ -37,13 +37,13 @@ use std::{
 };
 
 use anyhow::{Context as _, ensure};
-use tiercert_devnet::Cluster;
+use tiercert_devnet::{Cluster, fetch_status};
 use tiercert_report::{
     Failure,
     results::{Startup, Summary, Violation},
     write_run,
 };
-use tiercert_types::{Genesis, Hash};
+use tiercert_types::{Genesis, Hash, Level};
 use tokio::runtime::Runtime;
 
 use self::{
@@ -59,7 +59,7 @@ use self::{
 use crate::{
     analysis::summarize,
     audit::audit_disks,
-    check::describe_crash,
+    check::{describe_crash, is_level_bounded},
     connectivity::Reachability,
     coordination::Clock,
     history::{Event, Header, Recorder, get_history_path},
@@ -76,6 +76,8 @@ pub use session::{Session, SessionOptions};
 const MAX_STARTUP_MS: u64 = 90_000;
 /// The time that observers get before the warm-up, to decode the keys and verify the first blocks.
 const OBSERVER_LEAD_US: i64 = 1_000_000;
+/// In `serial` mode, the time after the launch from which a run starts without saved blocks.
+const SERIAL_SAVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest sleep between two checks for an interrupt.
 const TICK: Duration = Duration::from_millis(50);
 
@@ -290,7 +292,8 @@ impl PreparedRun {
             startup,
         };
         // With a fixed start time, nothing has confirmed that the chain runs.
-        let requires_stored_block = startup.is_none() && self.expects_blocks();
+        let requires_stored_block =
+            startup.is_none() && self.expects_blocks() && !self.may_lack_saved_blocks();
         let (recorder, writer) = Recorder::start(options.output_directory, &header)?;
         let context = Arc::new(Context {
             plan,
@@ -343,13 +346,17 @@ impl PreparedRun {
         if let Some(start_time_ms) = session.get_start_time_ms() {
             return Ok((start_time_ms as i64 * 1000, None));
         }
-        let startup =
-            self.expects_blocks().then(|| self.wait_until_ready(session, launch_time)).transpose()?;
+        let startup = if self.expects_blocks() { self.wait_until_ready(session, launch_time)? } else { None };
         let max_local_count =
             (0..self.plan.get_host_count()).map(|host| self.plan.list_host_validators(host).len());
         let reading_lead_us = get_reading_lead_us(max_local_count.fold(0, usize::max))
             - convert_to_us(self.plan.scenario.warmup_s);
         Ok((session.wait_for_hosts()? + OBSERVER_LEAD_US + reading_lead_us.max(0), startup))
+    }
+
+    fn may_lack_saved_blocks(&self) -> bool {
+        !is_level_bounded(&self.plan.scenario, Level::Saved)
+            && self.plan.faults.iter().any(|fault| fault.start_us.is_none())
     }
 
     /// Whether the active faults let a validator of this host receive from a quorum.
@@ -359,10 +366,37 @@ impl PreparedRun {
         self.validators.list_responsive().iter().any(is_connected)
     }
 
-    fn wait_until_ready(&mut self, session: &mut Session, launch_time: Instant) -> anyhow::Result<Startup> {
-        let timeout = session.options.startup_timeout;
-        let result = self.validators.cluster.measure_startup(timeout, || session.check_abort().is_err());
+    /// Returns `None` if the chain runs without saved blocks, as it does in `serial` mode while its combiner is faulty.
+    fn wait_until_ready(
+        &mut self,
+        session: &mut Session,
+        launch_time: Instant,
+    ) -> anyhow::Result<Option<Startup>> {
+        let (timeout, may_lack_saved_blocks) =
+            (session.options.startup_timeout, self.may_lack_saved_blocks());
+        let nodes = self.validators.list_responsive().into_iter();
+        let urls = Vec::from_iter(
+            nodes.map(|node| self.validators.cluster.get_layout().get_node(node).api_url.clone()),
+        );
+        let mut urls = urls.iter().cycle();
+        let mut is_running_unsaved = || {
+            may_lack_saved_blocks
+                && launch_time.elapsed() > SERIAL_SAVE_TIMEOUT.min(timeout / 2)
+                && (urls.next().and_then(|url| fetch_status(url))).is_some_and(|status| {
+                    status.preliminary_height > 1 && status.saved_height + 1 < status.preliminary_height
+                })
+        };
+        let result = self
+            .validators
+            .cluster
+            .measure_startup(timeout, || session.check_abort().is_err() || is_running_unsaved());
         session.check_abort()?;
+        if matches!(result, Err(tiercert_devnet::Error::Interrupted)) {
+            tracing::warn!(
+                "the chain runs, but saves no blocks: a fault has hit the only combiner of `serial` mode"
+            );
+            return Ok(None);
+        }
         let (first_saved_time, unready) =
             result.context("the cluster did not start (--keep-data keeps its logs)")?;
         let startup = Startup {
@@ -376,7 +410,7 @@ impl PreparedRun {
             startup.unready_count,
             startup.ready_s
         );
-        Ok(startup)
+        Ok(Some(startup))
     }
 }
 

@@ -25,9 +25,9 @@ const SUCCESS_STATUS: &[u8; 12] = b"HTTP/1.1 200";
 /// Three heartbeats of a ready validator.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_BYTES: usize = 2048;
-/// A subscriber pauses between its attempts as the client library does with this many endpoints.
+/// A subscriber pauses between its attempts for at least as long as the client library does with this many endpoints.
 const ENDPOINT_COUNT: usize = 3;
-/// The first connections are spread over this time.
+/// Connections are spread over this time, at the start and after a failure.
 const MAX_CONNECT_DELAY_MS: u64 = 1000;
 /// A subscriber that uses another region waits this long before each attempt to return to its own.
 const RETURN_INTERVAL: Duration = Duration::from_secs(2);
@@ -111,7 +111,7 @@ impl Subscriber {
             }
             validator = draw_validator(&context, regions[failure_count % regions.len()]);
             failure_count += 1;
-            sleep(draw_refusal_delay(failure_count as u32, ENDPOINT_COUNT)).await;
+            sleep(draw_reconnect_delay(failure_count as u32)).await;
         }
     }
 
@@ -165,6 +165,11 @@ impl Subscriber {
 
 fn draw_connect_delay() -> Duration {
     Duration::from_millis(rand::random_range(0..MAX_CONNECT_DELAY_MS))
+}
+
+/// The library repeats its first attempts at once, which thousands of subscribers on one thread must not.
+fn draw_reconnect_delay(failure_count: u32) -> Duration {
+    draw_connect_delay().max(draw_refusal_delay(failure_count, ENDPOINT_COUNT))
 }
 
 fn draw_validator(context: &Context, region: usize) -> u32 {
@@ -234,6 +239,12 @@ mod tests {
     use tiercert_crypto::testing::TestChain;
 
     use super::*;
+
+    #[test]
+    fn subscriber_reconnects_about_once_a_second_in_an_outage() {
+        let total_delay: Duration = (10..1010).map(draw_reconnect_delay).sum();
+        assert!((950..1150).contains(&total_delay.as_secs()), "{total_delay:?}");
+    }
 
     #[test]
     fn headers_are_parsed_at_any_read_length() {

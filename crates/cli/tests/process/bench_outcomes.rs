@@ -87,7 +87,12 @@ fn catch_up_of_a_leaver_is_measured_and_probes_add_ten_transactions_a_second() {
 fn handover_is_recorded_although_the_new_set_never_has_a_quorum() {
     let (workspace, _slot) = write_scenario(
         "changes = [{ at_s = 0, validators = 4, replace = 4 }]
-         faults = [{ kind = 'partition', target = { group = 'joiners', count = 2 } }]",
+         # Two joiners that reach each other would sign a saved certificate, for which an observer fetches the epoch.
+         faults = [
+             { kind = 'partition', target.validator = 4 },
+             { kind = 'partition', target.validator = 5 },
+             { kind = 'partition', target.validator = 6 },
+         ]",
     );
     let _process = workspace.spawn("bench run scenario.toml --out out --set duration_s=200");
     wait_for("the proof of epoch 1", || {
@@ -151,6 +156,14 @@ fn host_rejoins_after_its_leaver_has_erased_its_keys() {
     // The audit fails while a dying validator still holds its lock.
     workspace.run_until_success("bench audit out");
     wait_for_log(&mut workspace.spawn(&arguments), "epoch 1 has begun");
+}
+
+#[test]
+fn serial_run_whose_combiner_is_offline_has_timeouts_instead_of_failing_to_start() {
+    let (workspace, _slot) =
+        write_scenario("combine.mode = 'serial'\nfaults = [{ kind = 'kill', target.validator = 0 }]");
+    let summary = run_scenario(&workspace, "--set deadline_ms=2000 --startup-timeout-s 20", 0);
+    assert_eq!((summary.startup, summary.rounds.timed_out), (None, 8));
 }
 
 #[test]
