@@ -11,6 +11,9 @@ import { chromium } from "playwright-core";
 const SCREENS = [
   { width: 1280, colorScheme: "light" },
   { width: 360, colorScheme: "dark" },
+  // The narrowest screen on which tables keep their columns, and a tablet.
+  { width: 961, colorScheme: "light" },
+  { width: 820, colorScheme: "light" },
 ];
 /** The width of A4 paper between margins of 1 cm. */
 const PAPER = { width: 718, colorScheme: "light" };
@@ -204,7 +207,7 @@ test("the conclusion on each failure agrees with its table", async () => {
   const page = await openPage("synthetic/report.html");
   const readConclusion = async (section, pattern) => (await findMatches(page, `${section} .conclusion`, pattern))[0];
   assert.deepEqual(
-    await readConclusion("#backlog", /up to (.+) for finality, against (.+) with/g),
+    await readConclusion("#backlog", /wait (?:up to )?(.+) for finality, against (.+) with/g),
     (await readTable(page, "#backlog")).map((row) => row["Longest wait seen"]),
   );
   const [rate, senders, ...ratios] = await readConclusion("#bad-shares", /(\S+) bad shares from (\w+).* (\S+×).* (\S+×)/g);

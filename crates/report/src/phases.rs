@@ -14,9 +14,9 @@ pub const OFFLINE_KINDS: [&str; 6] = ["kill", "stop", "pause", "wipe_disk", "rol
 /// Consecutive rounds, at least one.
 pub struct Phase<'a> {
     pub label: String,
-    /// Whether it is a change, which lasts from its approvals to the first block of its epoch, inclusive, or the
-    /// first seconds of a region's loss.
-    pub is_transition: bool,
+    /// Whether it is a change, which lasts from its approvals to the first block of its epoch, inclusive, or a
+    /// part of a region's loss.
+    pub is_disturbed: bool,
     pub rounds: &'a [Round],
 }
 
@@ -45,11 +45,11 @@ impl<'a> PhaseList<'a> {
     }
 
     /// Moves the leading rounds for which `is_included` holds, if there are any, into a new phase.
-    fn add_phase(&mut self, label: String, is_transition: bool, is_included: impl Fn(&Round) -> bool) {
+    fn add_phase(&mut self, label: String, is_disturbed: bool, is_included: impl Fn(&Round) -> bool) {
         let (rounds, remaining) =
             self.remaining.split_at(self.remaining.iter().take_while(|round| is_included(round)).count());
         self.remaining = remaining;
-        self.phases.extend((!rounds.is_empty()).then_some(Phase { label, is_transition, rounds }));
+        self.phases.extend((!rounds.is_empty()).then_some(Phase { label, is_disturbed, rounds }));
     }
 }
 
@@ -106,7 +106,7 @@ impl<'a> RegionLoss<'a> {
         list.add_phase("before the loss".into(), false, |round| round.time_s < first_affected_s);
         let label = format!("its first {} s", format_number(settled_s - self.start_s));
         list.add_phase(label, true, |round| round.time_s < settled_s);
-        list.add_phase("the rest of the loss".into(), false, |round| round.time_s < end_s);
+        list.add_phase("the rest of the loss".into(), true, |round| round.time_s < end_s);
         list.add_phase("after the region's return".into(), false, |_| true);
         list.phases
     }

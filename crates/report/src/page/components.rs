@@ -5,6 +5,7 @@ use tiercert_types::{Level, development::CombineMode};
 
 use crate::{
     chart::{Chart, Series},
+    confidence::MIN_ROUND_COUNT,
     contention::describe_contention,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Point, convert_latency},
@@ -62,8 +63,34 @@ pub(super) fn describe_point(point: &Point) -> Vec<String> {
 /// Marks a p99 from contended hosts with a double dagger, and one that rests on few rounds with a dagger.
 pub(super) fn format_p99(point: &Point, level: Level) -> String {
     format_latency(point.latency_ms.get(level).p99)
-        + if point.is_contended() { " ‡" } else { "" }
-        + if point.has_few_rounds() { " †" } else { "" }
+        + &format_marks(point.is_contended(), point.has_few_rounds())
+}
+
+/// A transaction's p99 follows from the slowest rounds, so it has their marks.
+pub(super) fn format_transaction_p99(point: &Point) -> String {
+    format_latency(point.find_transaction_ms(|times| times.p99))
+        + &format_marks(point.is_contended(), point.has_few_rounds())
+}
+
+pub(super) fn format_marks(is_contended: bool, has_few_rounds: bool) -> String {
+    String::from_iter(
+        [(is_contended, " ‡"), (has_few_rounds, " †")].map(|(is_set, mark)| if is_set { mark } else { "" }),
+    )
+}
+
+/// Renders nothing unless `has_few_rounds`.
+pub(super) fn render_sample_note(has_few_rounds: bool) -> Markup {
+    html! {
+        @if has_few_rounds {
+            p.note { "† This p99 rests on fewer than " (MIN_ROUND_COUNT) " rounds, and another run may give a very different one." }
+        }
+    }
+}
+
+/// Explains the marks of the figures of `points`.
+pub(super) fn render_marks(points: &[&Point]) -> Markup {
+    let runs = Vec::from_iter(points.iter().flat_map(|point| point.runs.iter().copied()));
+    html! { (render_contention(&runs)) (render_sample_note(points.iter().any(|point| point.has_few_rounds()))) }
 }
 
 pub(super) fn format_percentiles(latency: Percentiles) -> [String; 3] {

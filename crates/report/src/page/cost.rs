@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 
-use super::components::{describe_point, render_table};
+use super::components::{describe_point, render_contention, render_table};
 use crate::{
     format::{format_count, format_number, format_range, format_ratio, get_mode_name},
     group::{Group, Point},
@@ -117,5 +117,6 @@ pub fn render_usage(group: &Group, sizes: &[usize]) -> Markup {
             },
             Some(_) => (render_table(&columns, rows)),
         }
+        (render_contention(&Vec::from_iter(curves.iter().flatten().flat_map(|point| point.runs.iter().copied()))))
     }
 }

@@ -39,6 +39,10 @@ fn find_slowest_ms(point: &Point) -> Option<f64> {
     rounds.filter_map(get_full_ms).reduce(f64::max)
 }
 
+fn count_unfinished_rounds(point: &Point) -> usize {
+    point.runs.iter().flat_map(|run| &run.round_rows).filter(|round| get_full_ms(round).is_none()).count()
+}
+
 /// Shows the `serial` runs with the longest lag for which the same setup has a cure.
 pub fn render_backlog(groups: &[Group]) -> Markup {
     let candidates = groups.iter().flat_map(|group| {
@@ -65,7 +69,11 @@ pub fn render_backlog(groups: &[Group]) -> Markup {
         )
     });
     let title = format!("{} validators, setup {}", format_count(failure.validators), group.number);
-    let format_slowest = |point: &Point| find_slowest_ms(point).map_or("no block".into(), format_latency);
+    let format_slowest = |point: &Point| {
+        let bound = if count_unfinished_rounds(point) > 0 { "at least " } else { "" };
+        find_slowest_ms(point).map_or("no block".into(), |ms| format!("{bound}{}", format_latency(ms)))
+    };
+    let (unfinished_count, slowest_ms) = (count_unfinished_rounds(failure), find_slowest_ms(failure));
     let rows = [failure, cure].map(|point| {
         let backlog = format_number(point.find_maximum(|run| run.combine.max_backlog as f64));
         vec![
@@ -78,8 +86,12 @@ pub fn render_backlog(groups: &[Group]) -> Markup {
     html! {
         p.conclusion {
             "With " (format_count(failure.validators)) " validators, one combiner made blocks wait "
-            (find_slowest_ms(failure).map_or("until the run ended".into(), |ms| format!("up to {}", format_latency(ms))))
+            @if slowest_ms.is_none() { "until the run ended" } @else { @if unfinished_count == 0 { "up to " } (format_slowest(failure)) }
             " for finality, against " (format_slowest(cure)) " with the work spread out."
+            @if unfinished_count > 0 {
+                " That is a lower bound: " (format_count(unfinished_count)) " of " (format_count(failure.round_count))
+                " rounds were not final when the run ended."
+            }
         }
         p {
             "In serial mode one validator checks and merges every signature share. Once that takes longer than "

@@ -3,7 +3,8 @@
 use maud::{Markup, html};
 
 use super::components::{
-    NEUTRAL_COLOR, describe_point, get_mode_color, render_charts, render_table, render_wide_chart,
+    NEUTRAL_COLOR, describe_point, format_marks, format_transaction_p99, get_mode_color, render_charts,
+    render_marks, render_table, render_wide_chart,
 };
 use crate::{
     chart::{Chart, Origin, Series, Stroke},
@@ -81,7 +82,7 @@ pub fn list_timelines(group: &Group, sizes: &[usize]) -> Vec<Chart> {
             let rounds = trace_rounds(run, &run.round_rows, get_full_ms);
             Series::new(get_mode_name(run.mode), get_mode_color(run.mode), Stroke::Primary, rounds)
         });
-        let mark = if runs.iter().any(|run| is_contended(run)) { " ‡" } else { "" };
+        let mark = format_marks(runs.iter().any(|run| is_contended(run)), false);
         let title = format!("{} validators, setup {}{mark}", format_count(size), group.number);
         build_timeline(title, series.collect(), &runs)
     };
@@ -126,10 +127,14 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
     };
     let points = Vec::from_iter(group.points.iter().filter(is_shown));
     let list_ends = |point: &Point| {
+        // A validator that catches up reaches a stage after the others have saved the block. The bar ends at its label.
+        let saved_ms = find_stage_end_ms(point, "saved", |times| times.p50).unwrap_or(f64::INFINITY);
         let mut end_ms: f64 = 0.0;
         STAGES.map(|(name, ..)| {
             let start_ms = end_ms;
-            end_ms = find_stage_end_ms(point, name, |times| times.p50).map_or(end_ms, |ms| ms.max(end_ms));
+            end_ms = find_stage_end_ms(point, name, |times| times.p50)
+                .filter(|&ms| ms <= saved_ms)
+                .map_or(end_ms, |ms| ms.max(end_ms));
             (end_ms - start_ms, end_ms)
         })
     };
@@ -142,6 +147,7 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
             selectors
                 .map(|select| find_stage_end_ms(point, name, select).map_or("–".into(), format_latency))
                 .join(" / ")
+                + &format_marks(point.is_contended(), point.has_few_rounds())
         });
         std::iter::once(label.into()).chain(cells).collect()
     });
@@ -166,6 +172,7 @@ pub fn render_stages(group: &Group, sizes: &[usize]) -> Markup {
                 @for (_, label, color) in STAGES { li { i style={ "background:" (color) } {} (label) } }
             }
             (render_table(&[vec!["Time since the slot, p50 / p99".to_owned()], labels].concat(), rows))
+            (render_marks(&points))
         }
     }
 }
@@ -179,9 +186,8 @@ pub fn render_transactions(group: &Group) -> Markup {
             point.compute_sum(|run| run.transactions.timed_out),
         ];
         let latencies =
-            [point.find_transaction_ms(|times| times.p50), point.find_transaction_ms(|times| times.p99)];
-        [describe_point(point), latencies.map(format_latency).into(), counts.map(format_count).into()]
-            .concat()
+            [format_latency(point.find_transaction_ms(|times| times.p50)), format_transaction_p99(point)];
+        [describe_point(point), latencies.into(), counts.map(format_count).into()].concat()
     };
     let build_chart = |title: &str, select| {
         let series = group.iter_curves().map(|curve| {
@@ -207,6 +213,7 @@ pub fn render_transactions(group: &Group) -> Markup {
             } @else {
                 (table)
             }
+            (render_marks(&Vec::from_iter(&group.points)))
         }
     }
 }

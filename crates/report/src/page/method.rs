@@ -1,5 +1,7 @@
 //! How the figures were measured, and how much of them is due to shared machines.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -57,6 +59,26 @@ fn describe_delays(run: &Summary) -> String {
     )
 }
 
+/// Returns the days in UTC on which the runs began. The id of a history is its Unix time in microseconds.
+pub fn describe_dates(group: &Group) -> String {
+    /// A later date has no RFC 3339 form.
+    const YEAR_10000_US: u64 = 253_402_300_800_000_000;
+    let times_us = Vec::from_iter(
+        group
+            .iter_runs()
+            .filter_map(|run| run.history_ids.iter().copied().min())
+            .filter(|&time_us| time_us < YEAR_10000_US),
+    );
+    let format_date = |&time_us: &u64| {
+        format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_micros(time_us)).to_string())
+    };
+    match times_us.iter().min().map(format_date).zip(times_us.iter().max().map(format_date)) {
+        Some((first, last)) if first == last => format!("on {first}"),
+        Some((first, last)) => format!("from {first} to {last}"),
+        None => "on a date that is not recorded".into(),
+    }
+}
+
 pub fn render_method(group: &Group) -> Markup {
     let run = group.get_first_run();
     let hosts = Vec::from_iter(group.iter_runs().flat_map(|run| &run.hosts));
@@ -69,13 +91,16 @@ pub fn render_method(group: &Group) -> Markup {
     let unsynchronized_count = hosts.iter().filter(|host| !host.is_synchronized()).count();
     let get_setting =
         |pointer| run.scenario.pointer(pointer).and_then(Value::as_f64).map_or("–".into(), format_number);
+    // A host without validators measures no share.
+    let share_costs_ms = hosts.iter().map(|host| host.serial_share_cost_ms).filter(|&cost_ms| cost_ms > 0.0);
+    let probe_counts = group.iter_runs().map(|run| run.probe_transaction_count as f64);
     let round_counts = group.points.iter().map(|point| point.round_count as f64);
     html! {
         dl {
             dt { "Setup" } dd {
                 (group.get_label()) ". Every validator is a process with its own keys, connections and log."
             }
-            dt { "Code" } dd { (group.describe_build()) }
+            dt { "Code" } dd { (group.describe_build()) ", run " (describe_dates(group)) }
             dt { "Hardware" } dd {
                 (format_machine_count(group.count_hosts())) " (" (describe_machines(run)) "), with "
                 (format_hosts(|host| host.hardware.memory_mb as f64 / 1e3)) " GB of memory. Validators on a "
@@ -87,12 +112,17 @@ pub fn render_method(group: &Group) -> Markup {
             dt { "Load" } dd {
                 "A block every " (format_count(run.layout.block_interval_ms)) " ms, "
                 (get_setting("/load/transactions_per_second")) " transactions a second in an open loop, and "
-                (get_setting("/load/subscribers")) " subscribers."
+                (get_setting("/load/subscribers")) " subscribers. "
+                @if group.iter_runs().all(|run| run.probe_request_count.is_some()) {
+                    "The harness added " (format_range(probe_counts, format_number)) " transactions to a run, as probes."
+                } @else {
+                    "The harness also sent transactions of its own, which its version did not count."
+                }
             }
             dt { "Faults" } dd { (describe_faults(run)) }
             dt { "Calibration" } dd {
                 "The share width is " (run.share_width) ". Checking and merging one share serially cost "
-                (format_hosts(|host| host.serial_share_cost_ms)) " ms on these hosts, where the scenario "
+                (format_range(share_costs_ms, format_number)) " ms on these hosts, where the scenario "
                 "states " (get_setting("/combine/share_cost_ms")) " ms."
             }
             dt { "Samples" } dd {

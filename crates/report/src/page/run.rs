@@ -121,7 +121,7 @@ fn render_faults(run: &Summary) -> Markup {
         let times = [
             format_time(fault.start_s, "the start"),
             format_time(fault.end_s, "the end"),
-            format_time(fault.catch_up_s, "–"),
+            format_time(fault.catch_up_s, if fault.expects_catch_up { "not observed" } else { "–" }),
         ];
         [vec![fault.kind.clone(), format_count(fault.target_count)], times.into()].concat()
     });

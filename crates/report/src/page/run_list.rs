@@ -3,10 +3,14 @@
 use maud::{Markup, html};
 use tiercert_types::Level;
 
-use super::components::{describe_point, format_p99, render_table};
+use super::{
+    components::{describe_point, format_p99, format_transaction_p99, render_table},
+    limits::render_limits,
+    transitions::find_section_id,
+};
 use crate::{
     contention::{MAX_STEAL_FRACTION, find_cpu_utilization, find_steal_fraction, is_contended},
-    format::{format_count, format_latency, format_percent},
+    format::{format_count, format_percent},
     group::{Group, Point},
     results::{Failure, Summary},
 };
@@ -32,7 +36,7 @@ fn describe_row(group: &Group, run: &Summary) -> Vec<String> {
         format_p99(&point, Level::Full),
         match transactions.scheduled {
             0 => "–".into(),
-            _ => format_latency(point.find_transaction_ms(|times| times.p99)),
+            _ => format_transaction_p99(&point),
         },
         format_percent(find_cpu_utilization(run)),
         find_steal_fraction(run).map_or("–".into(), format_percent),
@@ -59,5 +63,11 @@ pub fn render_run_list(groups: &[Group], failures: &[Failure]) -> Markup {
             "every figure on this page, but a saturated run cannot decide the answer."
         }
         (render_table(&columns, rows))
+        @for group in groups { @for run in group.iter_runs() {
+            @if find_section_id(run) == "runs" && run.expectations.iter().any(|limit| !limit.is_met) {
+                h3 { "The limits of a run of setup " (group.number) ": " (describe_point(&Point::new(vec![run])).join(", ")) }
+                (render_limits(run))
+            }
+        } }
     }
 }

@@ -4,14 +4,16 @@ use maud::{Markup, html};
 
 use super::{
     components::{
-        FAILURE_COLOR, NORMAL_COLOR, format_percentiles, format_time, render_contention, render_missing,
-        render_table, render_wide_chart,
+        FAILURE_COLOR, NORMAL_COLOR, format_marks, format_percentiles, format_time, render_contention,
+        render_missing, render_sample_note, render_table, render_wide_chart,
     },
     latency::{build_timeline, get_full_ms, trace_rounds},
     limits::render_limits,
 };
 use crate::{
     chart::{Series, Stroke},
+    confidence::MIN_ROUND_COUNT,
+    contention::is_contended,
     format::{format_count, format_latency, format_number, get_mode_name},
     group::{Group, convert_latency},
     load::{count_failed, count_scheduled, get_transaction_rate},
@@ -31,8 +33,22 @@ fn render_runs(groups: &[Group], render_run: fn(&Summary) -> Markup, missing_tex
         @if runs.is_empty() { (render_missing(missing_text)) }
         @for (group, run, content) in runs {
             h3 { "Setup " (group.number) ": " (group.get_label()) ", " (get_mode_name(run.mode)) " mode" }
-            (content) (render_contention(&[run])) (render_limits(run))
+            (content)
+            @if run.share_width != groups[0].get_first_run().share_width { p.note { (describe_other_width(run, groups)) } }
+            (render_contention(&[run])) (render_limits(run))
         }
+    }
+}
+
+/// Returns a sentence after a space if the share width of `run` is not that of the answer, and otherwise nothing.
+pub fn describe_other_width(run: &Summary, groups: &[Group]) -> String {
+    match groups[0].get_first_run().share_width {
+        width if width == run.share_width => String::new(),
+        width => format!(
+            " The answer is for share width {width}, and these figures are for width {}: the data of a change and the cost \
+             of a share grow with it.",
+            run.share_width
+        ),
     }
 }
 
@@ -151,7 +167,7 @@ pub fn render_region_loss(run: &Summary) -> Markup {
             "and their rounds count. The network floor was " (format_latency(run.floor_ms)) " before, and rises "
             "if the quorum then needs a more distant region. " (describe_transactions(run))
         }
-        (render_phases(run, &loss.list_phases(run), "the start of the loss"))
+        (render_phases(run, &loss.list_phases(run), "without the region"))
     }
 }
 
@@ -171,14 +187,16 @@ fn describe_transactions(run: &Summary) -> String {
 
 fn render_phases(run: &Summary, phases: &[Phase], transition_label: &str) -> Markup {
     let series = phases.iter().map(|phase| {
-        let (label, color) = match phase.is_transition {
+        let (label, color) = match phase.is_disturbed {
             true => (transition_label, FAILURE_COLOR),
             false => ("other rounds", NORMAL_COLOR),
         };
         Series::new(label, color, Stroke::Primary, trace_rounds(run, phase.rounds, get_full_ms))
     });
+    let has_few_rounds = |phase: &Phase| phase.rounds.len() < MIN_ROUND_COUNT;
     let rows = phases.iter().map(|phase| {
-        let latencies = format_percentiles(phase.compute_full_latency_ms());
+        let mut latencies = format_percentiles(phase.compute_full_latency_ms());
+        latencies[1] += &format_marks(is_contended(run), has_few_rounds(phase));
         let counts =
             [phase.rounds.len(), phase.count_timeouts(), phase.count_missed_slots()].map(format_count);
         [vec![phase.label.clone()], counts.into(), latencies.into()].concat()
@@ -186,5 +204,6 @@ fn render_phases(run: &Summary, phases: &[Phase], transition_label: &str) -> Mar
     html! {
         (render_wide_chart(build_timeline("Each round at level full".into(), series.collect(), &[run])))
         (render_table(&["Phase", "Rounds", "Timeouts", "Missed slots", "p50", "p99", "Slowest"], rows))
+        (render_sample_note(phases.iter().any(has_few_rounds)))
     }
 }

@@ -4,11 +4,12 @@ use maud::{Markup, html};
 use tiercert_types::Level;
 
 use super::{
-    components::{format_p99, render_tile},
+    components::{format_marks, format_p99, format_transaction_p99, render_tile},
     limits::describe_missed_limits,
+    method::describe_dates,
     quorum::describe_region_loss,
     run_list::describe_runs,
-    transitions::{describe_changes, describe_load, find_section_id},
+    transitions::{describe_changes, describe_load, describe_other_width, find_section_id},
 };
 use crate::{
     Criteria, Failure, Verdict,
@@ -69,7 +70,7 @@ pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict)
                 dt { "Losing a region" } dd { a href="#quorum" { (describe_region_loss(run)) } }
             }
             dt { "Runs" } dd { (describe_runs(groups, failures)) " " a href="#runs" { "All are listed" } "." }
-            dt { "Measured" } dd { "Setup 1: " (verdict.setup) ", with " (verdict.build) "." }
+            dt { "Measured" } dd { "Setup 1: " (verdict.setup) ", with " (verdict.build) ", " (describe_dates(group)) "." }
         }
     }
 }
@@ -77,10 +78,10 @@ pub fn render_verdict(groups: &[Group], failures: &[Failure], verdict: &Verdict)
 /// Names the runs that missed a limit of their scenario, which the answer does not depend on.
 fn render_missed_limits(groups: &[Group]) -> Markup {
     let describe_run = |run: &Summary| {
-        let mark = if is_contended(run) { " ‡" } else { "" };
+        let mark = format_marks(is_contended(run), false);
         html! {
             a href={ "#" (find_section_id(run)) } { (run.name) (mark) } " missed its limits on " (describe_missed_limits(run)) ". "
-            (describe_load(run))
+            (describe_load(run)) (describe_other_width(run, groups))
         }
     };
     let runs = groups.iter().flat_map(Group::iter_runs);
@@ -108,8 +109,8 @@ fn render_procedure(groups: &[Group], criteria: Criteria) -> Markup {
     let doublings = groups.iter().flat_map(Group::iter_runs).filter(is_doubling);
     let slowest = doublings.reduce(|left, right| if get_key(&right) > get_key(&left) { right } else { left });
     html! {
-        @if let Some(outcome) = slowest.and_then(describe_changes) {
-            "Over two thirds of the operators must approve the new set. " a href="#changes" { (outcome) }
+        @if let Some((run, outcome)) = slowest.zip(slowest.and_then(describe_changes)) {
+            "Over two thirds of the operators must approve the new set. " a href="#changes" { (outcome) } (describe_other_width(run, groups))
         } @else if groups[0].get_first_run().epochs.is_empty() {
             "The measured version cannot change its validator set, so doubling it takes a new chain."
         } @else {
@@ -130,7 +131,7 @@ fn render_tiles(group: &Group, points: &[&Point]) -> Markup {
     };
     let scheduled_count = first.compute_sum(count_scheduled);
     let failure_count = first.compute_sum(count_failed);
-    let payment_p99 = format_latency(first.find_transaction_ms(|times| times.p99));
+    let payment_p99 = format_transaction_p99(first);
     let payment_detail = format!(
         "until its proof; {} of {} failed",
         format_count(failure_count),
@@ -180,6 +181,8 @@ pub fn render_problems(points: &[&Point], failures: &[Failure]) -> Markup {
     for run in runs {
         let violations =
             run.violations.iter().map(|entry| format!("{} is broken: {}", entry.promise, entry.message));
+        let unverified =
+            run.unverified.iter().map(|entry| format!("{} is unverified: {}", entry.promise, entry.message));
         let exits = run
             .unexpected_exits
             .iter()
@@ -190,7 +193,12 @@ pub fn render_problems(points: &[&Point], failures: &[Failure]) -> Markup {
             run.combine.honest_blamed.iter().map(|index| format!("honest validator {index} was blamed"));
         let label = describe_run(&run.name, run.validators, run.mode);
         problems.extend(
-            violations.chain(exits).chain(hosts).chain(blamed).map(|problem| format!("{label}: {problem}")),
+            violations
+                .chain(unverified)
+                .chain(exits)
+                .chain(hosts)
+                .chain(blamed)
+                .map(|problem| format!("{label}: {problem}")),
         );
     }
     for Failure { name, validators, mode, message, violations, .. } in failures {

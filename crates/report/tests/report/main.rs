@@ -433,7 +433,7 @@ fn a_sweep_shows_the_lag_the_misleading_p99_the_queueing_and_the_quorum_margin()
     let report = Report::build(&create_sweep(2, 240));
     report.assert_verdict(Answer::Yes, "1,000 validators");
     for expected_text in [
-        "one combiner made blocks wait up to 89.",
+        "one combiner made blocks wait at least 89.",
         "failure: serial",
         "cure: batch",
         "Failure: p99 without timeouts",

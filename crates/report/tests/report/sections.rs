@@ -180,3 +180,44 @@ fn timelines_have_each_round_of_the_slowest_repeat_on_equal_axes() {
         .unzip();
     assert_eq!((&labels[0], point_counts), (&labels[1], vec![300, 400]));
 }
+
+#[test]
+fn page_states_its_date_the_marks_of_payments_and_what_is_unverified() {
+    let mut run = create_run(1000, Batch, 1, 100, |_| 400.0);
+    (run.history_ids, run.hosts[0].steal_fraction) = (vec![1_799_600_000_000_000], Some(0.4));
+    run.unverified =
+        serde_json::from_value(json!([{"promise": "availability", "message": "no catch-up"}])).unwrap();
+    let report = Report::build(&[run]);
+    for expected_text in [", on 2027-01-10.", "<strong>800 ms ‡ †", "availability is unverified: no catch-up"]
+    {
+        report.assert_page_contains(expected_text);
+    }
+}
+
+#[test]
+fn longest_wait_is_a_lower_bound_if_rounds_never_became_final() {
+    let serial = create_run(1000, Serial, 1, 300, |index| if index < 100 { 5000.0 } else { 1e6 });
+    let page = Report::build(&[create_steady_run(Batch, 400.0), serial]).read_file("report.html");
+    assert!(
+        page.contains("blocks wait at least 5,000 ms") && page.contains("200 of 300 rounds were not final")
+    );
+}
+
+#[test]
+fn doubling_at_another_share_width_says_so_on_the_first_screen() {
+    let mut doubling = crate::transitions::create_doubling_run();
+    let mut runs = [Batch, Individual].map(|mode| create_steady_run(mode, 400.0)).to_vec();
+    doubling.share_width = runs[0].share_width + 1;
+    runs.push(doubling);
+    let page = Report::build(&runs).read_file("report.html");
+    let (first_screen, sections) = page.split_once("<main>").unwrap();
+    assert!([first_screen, sections].iter().all(|text| text.contains("The answer is for share width")));
+}
+
+#[test]
+fn stage_bar_ends_at_its_label() {
+    let mut run = create_steady_run(Batch, 400.0);
+    run.stages.iter_mut().find(|stage| stage.name == "full").unwrap().since_slot_ms.p50 = Some(13_000.0);
+    let page = Report::build(&[run]).read_file("report.html");
+    assert!(page.contains("title=\"Shares combined: 0 ms\""));
+}
