@@ -40,7 +40,7 @@ impl Operators {
         Some(node)
     }
 
-    pub(super) fn start_node(&mut self, node: usize) {
+    pub(super) fn spawn_node(&mut self, node: usize) {
         println!("  node {node} starts");
         // The manual demands upstreams of a node that may know no present peer, and that none dials.
         let is_known = |peer: &usize| *peer < ARCHIVE && !self.addresses.contains_key(peer);
@@ -48,6 +48,10 @@ impl Operators {
             self.chain.set_upstreams(node, &[self.chain.get_url(ARCHIVE)]);
         }
         self.chain.spawn_nodes(&[node]);
+    }
+
+    pub(super) fn start_node(&mut self, node: usize) {
+        self.spawn_node(node);
         self.wait_until_confirmed(node);
         self.repeat_deferred_moves(node);
     }
@@ -61,7 +65,7 @@ impl Operators {
     }
 
     /// Keeps the first backup, so that a restore often crosses epochs.
-    fn take_backup(&self, node: usize) {
+    pub(super) fn take_backup(&self, node: usize) {
         if !self.chain.workspace.get_path(&format!("backup-{node}")).exists() {
             self.chain.run_program(&format!("cp -a node-{node} backup-{node}"));
         }
@@ -82,8 +86,9 @@ impl Operators {
 
     pub(super) fn replace_disk(&mut self, node: usize) {
         self.chain.run_program(&format!("rm -r node-{node}/data"));
-        // A new machine has no floor file.
+        // A new machine has neither the floor file nor the application's state.
         if self.rng.random() {
+            self.delete_application_state(node);
             fs::remove_file(self.chain.get_path(node, "vote.key.floor")).unwrap();
         }
         if self.is_pruned || self.rng.random() {
@@ -91,7 +96,12 @@ impl Operators {
         }
     }
 
-    fn sync_state(&mut self, node: usize) {
+    fn delete_application_state(&self, node: usize) {
+        self.chain.run_program(&format!("rm -rf node-{node}/application node-{node}/results"));
+    }
+
+    pub(super) fn sync_state(&mut self, node: usize) {
+        self.delete_application_state(node);
         let source = self.choose_running_member();
         self.chain.sync_state(node, source);
     }
@@ -115,11 +125,21 @@ impl Operators {
             }
             false => upstream,
         };
-        let (listen_address, api_address) = (self.get_address(node), self.chain.get_api_address(node));
-        self.chain.workspace.run(&format!(
-            "init --dir node-{node} --genesis node-{node}/genesis.json --api-address {api_address} \
-             --listen-address {listen_address} {role}"
-        ));
+        let address = self.get_address(node);
+        self.initialize_node(
+            node,
+            &format!("--genesis node-{node}/genesis.json --listen-address {address} {role}"),
+        );
+    }
+
+    /// Runs `init`, and makes the edits of `config.toml` that the chain needs.
+    pub(super) fn initialize_node(&self, node: usize, options: &str) {
+        let application = self.application_command.as_ref().map_or("", |_| "--application-genesis app.json");
+        let address = self.chain.get_api_address(node);
+        self.chain
+            .workspace
+            .run(&format!("init --dir node-{node} --api-address {address} {application} {options}"));
+        self.application_command.iter().for_each(|command| self.chain.set_application_command(node, command));
         if self.is_pruned {
             self.chain.list_archive(node, ARCHIVE);
         }
@@ -187,10 +207,10 @@ impl Operators {
         }
     }
 
-    /// f+1 validators lose their disks, and all report.
+    /// f+1 validators lose their disks, and all report. That ends a waiting change.
     pub(super) fn force_handover(&mut self) -> Option<()> {
         let members = self.chain.members.clone();
-        if self.next_members.is_some() || self.choose_stopped_member().is_some() {
+        if self.choose_stopped_member().is_some() {
             return None;
         }
         let lost_count = members.len() - get_threshold(members.len()) + 1;
@@ -198,7 +218,12 @@ impl Operators {
         println!("  nodes {lost_nodes:?} lose their disks");
         self.chain.kill_nodes(&lost_nodes);
         lost_nodes.iter().for_each(|&node| self.replace_disk(node));
-        self.chain.spawn_nodes(&lost_nodes);
+        lost_nodes.iter().for_each(|&node| self.spawn_node(node));
+        // All reporters need the same genesis, and some may not have restarted since `set-address` has edited it.
+        if self.chain.epoch == 0 && self.move_count > 0 {
+            self.chain.kill_nodes(&members);
+            self.chain.spawn_nodes(&members);
+        }
         let (workspace, epoch) = (&self.chain.workspace, self.chain.epoch);
         let format_report = |node: &usize| format!(" report-{epoch}-{node}.json");
         for node in &members {
@@ -218,6 +243,7 @@ impl Operators {
             workspace.run(&format!("epoch force approve {statement} --config node-{node}/config.toml"));
         }
         self.chain.epoch += 1;
+        self.abandon_change();
         Some(())
     }
 }

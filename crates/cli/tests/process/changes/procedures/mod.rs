@@ -3,15 +3,16 @@
 //! After each step, every running member must be ready with a confirmed log, and the chain must save a transaction.
 //! The operators exceed f stopped validators, of the present or the next set, only if `drain` has exited with 0.
 
+mod load;
 mod maintenance;
 mod rosters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    fs,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use rand::{
@@ -20,17 +21,19 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use tiercert_devnet::fetch_status;
-use tiercert_types::{State, VoteLogState, get_threshold};
+use tiercert_types::{ApplicationState, State, VoteLogState, get_threshold};
 
+use self::load::{Load, create_ledger_genesis};
 use super::{chain::Chain, pruning::ARCHIVE};
 use crate::{
     probes::fetch_metric,
-    support::{create_transaction, try_send_request, wait_for, wait_for_status},
+    support::{EXECUTABLE, wait_for, wait_for_status},
 };
 
 /// Joiners get the numbers above [`ARCHIVE`].
-const NODE_COUNT: usize = 20;
-const SUBMISSION_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_NODES: usize = 28;
+/// Seeds and their step counts: a chain with the ledger, and a pruned one.
+const DEFAULT_RUNS: [(u64, usize); 2] = [(17, 7), (108, 3)];
 
 #[derive(Clone, Copy, Debug)]
 enum Procedure {
@@ -71,6 +74,9 @@ struct Operators {
     chain: Chain,
     rng: StdRng,
     is_pruned: bool,
+    /// Present if the chain runs the ledger.
+    application_command: Option<String>,
+    load: Arc<Load>,
     /// The roster of an approved change. Between steps, that waits for a joiner that has not started.
     next_members: Option<Vec<usize>>,
     next_joiner: usize,
@@ -86,19 +92,27 @@ impl Operators {
         let mut rng = StdRng::seed_from_u64(seed);
         let is_pruned = rng.random_ratio(1, 3);
         let retention = if is_pruned { "--retain-blocks 5" } else { "" };
-        chain.start_in_past(&format!("--block-interval-ms 200 {retention}"), None);
+        let application_command = (seed % 3 == 2).then(|| {
+            fs::write(chain.workspace.get_path("app.json"), create_ledger_genesis().to_string()).unwrap();
+            format!("{EXECUTABLE}-ledger serve --address {{address}} --directory {{directory}} --snapshot-interval 20")
+        });
+        println!("seed {seed}: is_pruned {is_pruned}, has_application {}", application_command.is_some());
+        chain.start_in_past(&format!("--block-interval-ms 200 {retention}"), application_command.as_deref());
         let urls =
-            Vec::from_iter((0..NODE_COUNT).filter(|&node| node != ARCHIVE).map(|node| chain.get_url(node)));
+            Vec::from_iter((0..MAX_NODES).filter(|&node| node != ARCHIVE).map(|node| chain.get_url(node)));
         chain.set_upstreams(ARCHIVE, &urls);
         if is_pruned {
             (0..4).for_each(|node| chain.list_archive(node, ARCHIVE));
         }
-        wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > 10);
+        let chain_id =
+            wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > 10).chain_id;
         chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
         Self {
             chain,
             rng,
             is_pruned,
+            load: Arc::new(Load::new(chain_id.filter(|_| application_command.is_some()))),
+            application_command,
             next_members: None,
             next_joiner: ARCHIVE + 1,
             addresses: BTreeMap::new(),
@@ -159,7 +173,10 @@ impl Operators {
             let status = fetch_status(&url)?;
             let is_recovered = (status.state, status.epoch, status.vote_log)
                 == (State::Ready, self.chain.epoch, Some(VoteLogState::Confirmed));
-            (is_recovered && fetch_metric(&url, "tiercert_damaged_files")? == 0.0).then_some(())
+            let is_executing =
+                status.application.is_none_or(|status| status.state == ApplicationState::Ready);
+            (is_recovered && is_executing && fetch_metric(&url, "tiercert_damaged_files")? == 0.0)
+                .then_some(())
         });
     }
 
@@ -174,8 +191,18 @@ impl Operators {
     /// A node may refuse for a moment after the return of a peer.
     #[track_caller]
     fn save_transaction(&self, node: usize) {
-        let connection = self.chain.format_connection(node);
-        self.chain.workspace.run_until_success(&format!("submit --text payment --level saved {connection}"));
+        let (connection, url) = (self.chain.format_connection(node), self.chain.get_url(node));
+        wait_for("a saved transaction", || {
+            let arguments =
+                format!("submit --payload {} --level saved {connection}", self.load.create_probe());
+            let mut process = self.chain.workspace.spawn(&arguments);
+            wait_for(&arguments, || process.poll_exit()).success().then_some(())
+        });
+        if let Some(first) = wait_for_status(&url, |_| true).application {
+            wait_for_status(&url, |status| {
+                status.application.as_ref().is_some_and(|later| later.certified_app_height > first.app_height)
+            });
+        }
     }
 
     fn run_steps(&mut self, step_count: usize) {
@@ -216,21 +243,13 @@ impl Operators {
 }
 
 fn run_seed(seed: u64, step_count: usize) {
-    println!("seed {seed}");
-    let mut operators = Operators::start(Chain::with_node_count(NODE_COUNT), seed);
-    let urls = Vec::from_iter((0..NODE_COUNT).map(|node| operators.chain.get_url(node)));
-    let is_finished = AtomicBool::new(false);
+    let mut operators = Operators::start(Chain::with_node_count(MAX_NODES), seed);
+    let urls = Vec::from_iter((0..MAX_NODES).map(|node| operators.chain.get_url(node)));
+    let load = operators.load.clone();
     thread::scope(|scope| {
-        scope.spawn(|| {
-            for (number, url) in urls.iter().cycle().enumerate().take_while(|_| !is_finished.load(Relaxed)) {
-                let transaction = create_transaction(&number.to_string());
-                if try_send_request(&format!("{url}/v1/transactions"), Some(&transaction)).is_ok() {
-                    thread::sleep(SUBMISSION_INTERVAL);
-                }
-            }
-        });
+        scope.spawn(|| load.submit_until_finished(&urls));
         let result = scope.spawn(|| operators.run_steps(step_count)).join();
-        is_finished.store(true, Relaxed);
+        load.is_finished.store(true, Relaxed);
         result.unwrap_or_else(|cause| std::panic::resume_unwind(cause));
     });
 }
@@ -238,9 +257,9 @@ fn run_seed(seed: u64, step_count: usize) {
 /// `PROCEDURE_SEEDS=FIRST..END` selects other seeds, and runs 30 steps with each.
 #[test]
 fn random_procedures_neither_halt_the_chain_nor_leave_a_validator_down() {
-    let (seeds, step_count): (Range<u64>, _) = std::env::var("PROCEDURE_SEEDS").map_or((0..2, 8), |range| {
-        let (first, end) = range.split_once("..").expect("PROCEDURE_SEEDS has the form FIRST..END");
-        (first.parse().unwrap()..end.parse().unwrap(), 30)
-    });
-    seeds.for_each(|seed| run_seed(seed, step_count));
+    let Ok(range) = std::env::var("PROCEDURE_SEEDS") else {
+        return DEFAULT_RUNS.into_iter().for_each(|(seed, step_count)| run_seed(seed, step_count));
+    };
+    let (first, end) = range.split_once("..").expect("PROCEDURE_SEEDS has the form FIRST..END");
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| run_seed(seed, 30));
 }

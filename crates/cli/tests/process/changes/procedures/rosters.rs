@@ -1,6 +1,6 @@
 //! The procedures of `docs/changes.md`.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use rand::{
     RngExt,
@@ -10,12 +10,14 @@ use tiercert_devnet::fetch_status;
 use tiercert_dkg::Step;
 use tiercert_types::{Role, get_threshold};
 
-use super::{ARCHIVE, NODE_COUNT, Operators};
+use super::{ARCHIVE, MAX_NODES, Operators};
 use crate::{changes::wait_for_erasure, support::wait_for};
 
 const MEMBER_COUNTS: std::ops::RangeInclusive<usize> = 4..=7;
 /// A change that waits for attestations for this many blocks gets its stopped members back.
 const MAX_ATTESTATION_BLOCK_COUNT: u64 = 25;
+/// From the last approval to the first blocks of the next epoch, on an idle machine.
+const MAX_CEREMONY_MS: u64 = 4000;
 
 impl Operators {
     fn initialize_joiner(&mut self) -> usize {
@@ -24,23 +26,22 @@ impl Operators {
         self.chain.generate_keys(node, "");
         let source = self.choose_running_member();
         let upstreams = [source, ARCHIVE].map(|upstream| self.chain.get_url(upstream)).join(" ");
-        self.chain.initialize_node(node, &format!("--upstream {upstreams}"));
+        self.initialize_node(node, &format!("--genesis genesis.json --upstream {upstreams}"));
         if self.is_pruned {
-            self.chain.list_archive(node, ARCHIVE);
-            self.chain.sync_state(node, source);
+            self.sync_state(node);
         }
         node
     }
 
     /// Adds, removes, replaces and reorders validators. A replacement is also the procedure for a vote key.
     pub(super) fn change_roster(&mut self) -> Option<()> {
-        if self.next_members.is_some() {
+        if self.next_members.is_some() && self.rng.random_ratio(3, 4) {
             return None;
         }
         let mut members = self.chain.members.clone();
         let (leaver_count, joiner_count) = (self.rng.random_range(0..=2), self.rng.random_range(0..=3));
         if !MEMBER_COUNTS.contains(&(members.len() + joiner_count - leaver_count))
-            || self.next_joiner + joiner_count > NODE_COUNT
+            || self.next_joiner + joiner_count > MAX_NODES
         {
             return None;
         }
@@ -63,8 +64,42 @@ impl Operators {
         } else {
             options += &format!(" --set min_attestations={}", members.len());
         }
+        // A waiting change lacks a joiner, so it cannot end before this one replaces it.
+        self.abandon_change();
         self.approve_change(members, &options);
-        if is_delayed { Some(()) } else { self.finish_change() }
+        if is_delayed {
+            return Some(());
+        }
+        if self.rng.random() {
+            self.interrupt_ceremony();
+        }
+        self.finish_change()
+    }
+
+    /// Stops the joiners of a change that no longer runs.
+    pub(super) fn abandon_change(&mut self) {
+        for node in self.next_members.take().unwrap_or_default() {
+            if !self.chain.members.contains(&node) && self.chain.is_running(node) {
+                self.chain.stop_node(node);
+            }
+        }
+    }
+
+    /// Restores a staying validator at a random moment of the ceremony or the handover.
+    fn interrupt_ceremony(&mut self) {
+        let node = self.choose_running_member();
+        if !self.can_stop(node) || self.next_members.iter().any(|members| !members.contains(&node)) {
+            return;
+        }
+        let delay = Duration::from_millis(self.rng.random_range(0..MAX_CEREMONY_MS));
+        let procedures = [Self::restore_backup, Self::replace_disk, Self::move_data_directory];
+        let index = self.rng.random_range(0..procedures.len());
+        println!("  node {node} is killed after {delay:?} for procedure {index}");
+        thread::sleep(delay);
+        self.chain.kill_nodes(&[node]);
+        self.take_backup(node);
+        procedures[index](self, node);
+        self.spawn_node(node);
     }
 
     fn approve_change(&mut self, members: Vec<usize>, options: &str) {
@@ -87,11 +122,12 @@ impl Operators {
                 && status.height
                     > *waiting_since_height.get_or_insert(status.height) + MAX_ATTESTATION_BLOCK_COUNT
             {
-                let mut awaited =
-                    change.waiting_for.iter().filter_map(|party| Some(members[party.new_index?.as_usize()]));
+                let mut awaited = change
+                    .waiting_for
+                    .iter()
+                    .filter_map(|party| members.get(party.new_index?.as_usize()).copied());
                 if let Some(node) = awaited.find(|&node| !self.chain.is_running(node)) {
-                    println!("  node {node} starts for its attestation");
-                    self.chain.spawn_nodes(&[node]);
+                    self.spawn_node(node);
                     started_nodes.push(node);
                 }
                 waiting_since_height = None;
