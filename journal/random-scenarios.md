@@ -16,6 +16,9 @@ Random histories without processes were rejected on paper: they would repeat the
 | 310, 418 | "The cluster did not start", after 180 s | The start waits for a saved block, and the combiner of `serial` mode was offline | In that mode, with a fault from the start, preliminary blocks suffice after 60 s | `serial_run_whose_combiner_is_offline_has_timeouts_instead_of_failing_to_start` |
 | 27, 59, 148 | Unverified catch-ups | [The first version of that check](bug-run-passes-without-an-outcome.md) | There | There |
 
+Seeds 421 to 520 ran after these fixes. Ten of them were unverified with run queues of 1 to 7 s a block, and ran again at a higher priority. Eight then passed, and one had an unfinished change.
+Seed 448 found a bug in the node, once in two runs: a joiner aborted on SIGTERM, since it dropped a pending request outside its runtime.
+
 With 6 s blocks, a wiped validator needed 21.5 s to be ready (seed 391, with a longer deadline).
 
 **Not drawn:** several hosts, emulated packets, more than 7 validators, and runs that are long enough to prune.
