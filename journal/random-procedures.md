@@ -22,4 +22,7 @@ A seed fixes the choices, but not the timing. A trial that fails on a busy machi
 | 1 | A validator with an empty disk stayed in epoch 0 | The test's operator. The validator had moved, its peers of the genesis had left, and the others had not restarted since `set-address`. The manual demands `upstreams` then |
 | 2 | `epoch force propose` refused the reports | The test's operators, who had not all restarted since `set-address` in epoch 0. The message names that remedy |
 
+Apart from those, 59 seeds of 30 steps passed on a heavily overloaded machine. The last 22 could also draw the ledger and the interrupted ceremonies.
+The two default seeds take 73 s on two cores.
+
 **Not covered:** `dkg`, upgrades, and two operators who act at the same time.
