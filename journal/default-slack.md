@@ -69,7 +69,7 @@ The second version keeps the sources' side, and replaces the reporter's test. Si
 3. Reports end after 7 slots unless the lag exceeds the maximum backlog. Only then does a small lag count again for 30 s. **Wrong guess:** that a delay gives a constant lag. It grew to 12 heights, probably since the requests are delayed too.
 4. So a shortest round trip above 833 ms counts as another bottleneck. No limit would let a quorum use such a validator. The delayed region then sent no report, also with 350 and 700 ms.
 
-With all four, no transaction is refused in any of these cases: see the tests `*_costs_no_rate`. [The bug](bug-paused-region-throttles-chain.md) has the run on real processes.
+With all four, no transaction is refused in any of these cases, in four seeds each: see the tests `*_costs_no_rate`. [The bug](bug-paused-region-throttles-chain.md) has the run on real processes.
 
 ## The designs again
 
@@ -91,7 +91,9 @@ On real processes, two of seven validators had links of 10 Mbit/s under 2.6 MB/s
 
 - A slow region of that size lowers the chain's rate to what it can follow, and the rest is refused. A faulty one can do the same. The sources log its first validator.
 - So `scenarios/links/slow-region.toml` carries **3.5 Mbit/s in place of 18.4,** in one run each on a saturated machine. Both runs missed its limits on the slowest round, with 2.2 s, and on failed transactions, with 64 and before 31.
-- **The goal of 5 s is missed** in the first seconds of a load: after 6 s of it, the pause was 7.7 to 11.7 s, at step 1. After 35 s, one of three seeds paused for 5.7 s. If the region was restarted under the load, the pause
+- **The goal of 5 s is missed** in the first seconds of a load: after 6 s of it, the pause was 7.7 to 11.7 s. `quorum_that_needs_a_slow_region_early_in_a_load_pauses_briefly` is expected to fail.
+  After 35 s, one of three seeds paused for 5.7 s. If the region was restarted under the load, the pause
   60 s later was 4.3 and 7.7 s.
 - A region of one validator, a region below f/2, one that receives less than the lowest limit, and one whose processors or disks are too slow still fall behind without bound.
 - A report is an acknowledgement with sequence 0, which 0.5.0 ignores. Its sources keep their rate. A report counts only from its own validator, since a combiner of 0.5.0 would pass on that of a faulty one.
+- With three of seven validators at 0.5.0, one run on real processes lost and reordered nothing. The limit hardly acted, and the slow region lagged by up to 10 heights.
