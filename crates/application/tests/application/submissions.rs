@@ -215,7 +215,10 @@ fn strict_batch_ends_at_a_rejection_and_at_too_much_gas() {
             gas_wanted: 0,
         });
         let origin = Origin { via: STRICT_TOKEN.into(), ..Origin::default() };
-        let results = wait_for_results(node.application.submit_transactions(submissions.into(), origin, 0));
+        let request = node.application.submit_transactions(submissions.into(), origin, 0);
+        mock.wait_for_call("New free");
+        store_block(&node, &[]);
+        let results = wait_for_results(request);
         let is_expected =
             matches!(results[..], [Ok(Accepted), Err(_), Err(CheckError::Request(RequestError::NotReady))]);
         assert!(is_expected, "{results:?}");
