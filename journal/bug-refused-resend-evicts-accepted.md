@@ -9,3 +9,6 @@
 **Cost.** One more hash table operation for each check and each outcome.
 
 **Test.** `refused_copy_withdraws_neither_an_accepted_transaction_nor_a_waiting_one` in `crates/application/tests/application/submissions.rs`.
+
+**The script** needs a refusal, and a single new transfer now waits for admission instead. Its adapted copy sends 200 before the copy, which is of nonce 45, and lets the pool drain between rounds.
+Its verdict is unchanged, and it fails on 0.5.0 in 5 of 5 rounds.

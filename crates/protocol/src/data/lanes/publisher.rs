@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tiercert_types::{ValidatorIndex, View, development::LaneStatistics};
 
 use super::{
-    acknowledger::uses_combiners, payload::encode_payload, store::Store, tails::RESTART_DISTANCE,
+    acknowledger::uses_combiners,
+    payload::encode_payload,
+    store::{RESTART_DISTANCE, Store},
     window::Window,
 };
 use crate::{

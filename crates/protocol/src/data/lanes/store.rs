@@ -27,6 +27,9 @@ use crate::{
     timeouts::FAILURE_US,
 };
 
+/// A source that abandons its open batches skips at least this many sequences. So a proposer can tell a tail that follows
+/// final batches from one that follows abandoned ones.
+pub const RESTART_DISTANCE: Sequence = 1 << 10;
 /// In one slot the sources send this percentage of a block together. So the limits of a block cap the rate on every link.
 const MAX_SLOT_PERCENT: usize = 110;
 /// An open batch is *overdue* after this time or `inclusion_us`. Its source then restarts the lane, and the others drop it.
@@ -346,7 +349,8 @@ impl Store {
             && let Some((&last_sequence, _)) = own.batches.last_key_value()
         {
             debug_assert_eq!(own.iter_consecutive_batches().count(), own.iter_open_batches().count());
-            own.settle_below(last_sequence + 1, context);
+            // ORDER: as with the next batch, so that no own proposal before that continues a tail of the settled ones.
+            own.settle_below(last_sequence + 1 + RESTART_DISTANCE, context);
         }
     }
 

@@ -11,7 +11,7 @@ use tiercert_types::{Hash, Height, ValidatorIndex, View};
 use super::{
     offers::{Offers, find_offer_closing},
     payload::{count_encoded_entries, encode_payload},
-    store::{Lane, Store},
+    store::{Lane, RESTART_DISTANCE, Store},
 };
 use crate::{
     chain::Chain,
@@ -19,9 +19,6 @@ use crate::{
     overlay::{context::Context, outbox::Outbox},
 };
 
-/// A source that abandons its open batches skips at least this many sequences. So a proposer can tell a tail that follows
-/// final batches from one that follows abandoned ones.
-pub const RESTART_DISTANCE: Sequence = 1 << 10;
 /// What the tails of all lanes add to a proposal. A larger body takes a slower path, with an upload window and later repairs.
 const MAX_INLINE_TAIL_BYTES: usize = 192 << 10;
 /// The lead of the last batch. With less, the round waits for it on busy hosts. More only sends more entries twice.
@@ -208,7 +205,17 @@ impl Tail {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tiercert_types::{ByteArray, Transaction};
+
     use super::*;
+    use crate::{
+        coding::StripeLayout,
+        config::Config,
+        data::{assembly::Assembly, lanes::payload::Payload},
+        message::{BatchHeader, SignedBatchHeader},
+    };
 
     #[test]
     fn tail_continues_neither_a_lane_with_a_gap_nor_a_restarted_one() {
@@ -219,5 +226,28 @@ mod tests {
         };
         assert!(is_continued(8, 2) && is_continued(10, 0) && is_continued(12, 1));
         assert!(!is_continued(8, 1) && !is_continued(10 + RESTART_DISTANCE, 1));
+    }
+
+    /// A source may propose before it has published the first batch of its restarted lane.
+    #[test]
+    fn own_tail_does_not_continue_a_restarted_lane() {
+        let (context, mut store) = (Context::new(Config::for_test(4), 0), Store::default());
+        let id = BatchId { source: context.config.index, sequence: 10 };
+        let transaction = Transaction { payload: Default::default(), expires_at_ms: 0 };
+        let payload = encode_payload(&[LaneEntry { transaction, gas: 0 }]);
+        let (layout, _) = StripeLayout::encode_batch(&payload, &context.config.parameters, None);
+        let (view, transits) = (View::ZERO, Vec::new());
+        let header =
+            BatchHeader { id, view, first_open: 10, is_limited: false, layout, transits, absent: None };
+        let signed = Arc::new(SignedBatchHeader { header, signature: ByteArray([0; _]) });
+        let assembly = Assembly::for_batch(signed.clone(), &store.spreads, &context);
+        store.insert_batch(signed, assembly, true, &context);
+        store.get_batch_mut(id).unwrap().payload = Some(Payload::decode(&payload));
+        store.settle_own_lane(&context);
+        let is_continued = |sequence| {
+            let tail = Tail::from_base(encode_base(sequence));
+            tail.unwrap().get_continuation(&[], store.get_lane(id.source).unwrap(), 0).is_some()
+        };
+        assert_eq!([11, 11 + RESTART_DISTANCE].map(is_continued), [false, true]);
     }
 }
