@@ -32,7 +32,7 @@ use tiercert_types::{
     development::Diagnostics,
 };
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, Handle},
     time::{MissedTickBehavior, interval, sleep_until},
 };
 
@@ -112,7 +112,7 @@ pub fn run_follower(
     let result = runtime.block_on(driver.run(channels));
     let (start, standby) = (driver.select_start(), driver.standby.take());
     let early_messages = standby.map(StandbyDriver::into_early_messages).unwrap_or_default();
-    driver.return_process_state();
+    runtime.block_on(async { driver.return_process_state() });
     service.into_iter().for_each(|service| service.network.leave_runtime());
     // A name resolution in progress must not delay the exit.
     runtime.shutdown_background();
@@ -230,6 +230,7 @@ impl Driver<'_> {
 
     /// Ends the role, and with it the open batches.
     fn return_process_state(mut self) {
+        debug_assert!(Handle::try_current().is_ok(), "a dropped HTTP request may spawn a task of its pool");
         if !self.follower.has_joined() {
             self.forwarder.end_all_requests();
         }
