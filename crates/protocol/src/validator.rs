@@ -570,7 +570,7 @@ impl Validator {
             self.agreement.handle_preliminary(height, chain, log);
             if let Some(block) = chain.deliver_preliminary() {
                 self.freshness.record_final(&block, chain, &self.context);
-                self.system_data.record_final(&block);
+                self.system_data.record_final(&block, &self.context);
                 self.budget.record_final_block(block.body.len());
                 self.transactions.remove_final(&block, chain, &self.context);
                 traces.record_block(&block.header, |trace| &mut trace.preliminary_us, now);

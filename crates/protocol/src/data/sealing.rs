@@ -16,7 +16,7 @@ use crate::{
     message::Cut,
     overlay::{Overlay, context::Context},
     schedule::{Metadata, Parent},
-    system_data::{SystemData, get_system_data_limit},
+    system_data::SystemData,
 };
 
 const MARKER_BYTES: usize = Block::SYSTEM_DATA_MARKER_BYTES;
@@ -54,11 +54,7 @@ pub fn seal_block(
         let (limit, max_bytes) =
             (transactions.lanes.get_max_system_bytes(proposals, context), config.parameters.max_block_bytes);
         let mut select_chunks = |limit: usize| {
-            system_data.select_chunks(
-                &parent.block,
-                get_system_data_limit(limit.saturating_sub(MARKER_BYTES), chain, context),
-                chain,
-            )
+            system_data.select_chunks(&parent.block, limit.saturating_sub(MARKER_BYTES), chain, context)
         };
         chunks = select_chunks(limit.min(max_bytes / 2));
         let reserved_bytes = if chunks.is_empty() { 0 } else { chunks.len() + MARKER_BYTES };

@@ -10,6 +10,7 @@
 mod forwarder;
 mod intake;
 mod pacing;
+mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -17,10 +18,14 @@ use bytes::Bytes;
 use tiercert_dkg::{
     Chunk, ChunkBatch, ChunkFilter, ChunkId, ChunkKind, decode_system_data, encode_system_data,
 };
-use tiercert_types::{Block, ClientId, Hash, Height, ValidatorIndex, View};
+use tiercert_types::{Block, ClientId, Hash, Height, Slot, ValidatorIndex, View};
 
-pub use self::pacing::get_system_data_limit;
-use self::{forwarder::select_forwarder, intake::Intake, pacing::Pace};
+use self::{
+    forwarder::select_forwarder,
+    intake::Intake,
+    pacing::{Pace, get_system_data_limit},
+    throttle::Throttle,
+};
 use crate::{
     chain::Chain,
     interface::CeremonyUpdate,
@@ -77,6 +82,9 @@ pub struct SystemData {
     polled_at: Option<(View, Height)>,
     /// The number of each dealer's fragments that were sent in the view, by whether they went to a proposer.
     sent_counts: (View, BTreeMap<(bool, u32), usize>),
+    throttle: Throttle,
+    /// The slot of the latest final block.
+    final_slot: Option<Slot>,
 }
 
 fn list_ids(block: &Block) -> Vec<ChunkId> {
@@ -98,6 +106,8 @@ impl SystemData {
             pending_ids,
             polled_at,
             sent_counts,
+            throttle: Throttle::new(),
+            final_slot: None,
         }
     }
 
@@ -121,7 +131,15 @@ impl SystemData {
         self.client_intake.insert_batch(client.0, batch, Duty::Send);
     }
 
-    pub fn record_final(&mut self, block: &Block) {
+    pub fn record_final(&mut self, block: &Block, context: &Context) {
+        let first_slot =
+            self.final_slot.replace(block.header.slot).map_or(block.header.slot, |slot| slot + 1);
+        let start_us = context.config.slots.get_time_ms(first_slot).saturating_mul(1000);
+        self.throttle.record_round(
+            context.get_cluster_time().wall_us.saturating_sub(start_us),
+            (!block.get_system_data().is_empty(), block.header.transaction_count > 0),
+            &context.timeouts,
+        );
         let height = block.header.get_height();
         if self.filter.as_ref().is_some_and(|filter| height > filter.get_height())
             && !block.get_system_data().is_empty()
@@ -134,13 +152,20 @@ impl SystemData {
         }
     }
 
-    /// Returns the system data of a child of `parent`.
-    pub fn select_chunks(&mut self, parent: &Block, max_bytes: usize, chain: &Chain) -> Bytes {
+    /// Returns the system data of a child of `parent`, which has room for `block_limit` bytes.
+    pub fn select_chunks(
+        &mut self,
+        parent: &Block,
+        block_limit: usize,
+        chain: &Chain,
+        context: &Context,
+    ) -> Bytes {
         if self.entries.is_empty() {
             return Bytes::new();
         }
         let included_ids = self.collect_included_ids(parent, chain);
         let entries = self.entries.iter().filter(|(id, _)| !included_ids.contains(id));
+        let max_bytes = get_system_data_limit(block_limit, &self.throttle, chain, context);
         encode_system_data(entries.map(|(_, entry)| &entry.chunk), max_bytes)
     }
 
@@ -174,7 +199,8 @@ impl SystemData {
         }
         let included_ids = self.collect_included_ids(&chain.get_latest().block, chain);
         let filter = self.filter.as_ref().expect("a filter has admitted the entries");
-        let pace = Pace::new(get_system_data_limit(predict_block_limit(), chain, context), filter);
+        let pace =
+            Pace::new(get_system_data_limit(predict_block_limit(), &self.throttle, chain, context), filter);
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         let mut try_send = |chunk: &Chunk, recipient: ValidatorIndex, is_offer: bool| {
             if let ChunkId { kind: ChunkKind::Fragment, sender, .. } = chunk.get_id() {

@@ -3,6 +3,7 @@
 use tiercert_dkg::{ChunkFilter, FRAGMENT_BYTES, MAX_CHUNK_BYTES};
 use tiercert_types::View;
 
+use super::throttle::Throttle;
 use crate::{chain::Chain, overlay::context::Context};
 
 /// The most system data for each millisecond of the block interval. It travels with the proposal, and so delays the
@@ -15,10 +16,17 @@ const OFFERED_PERCENT: usize = 200;
 const MIN_FRAGMENT_TIMEOUT_BLOCK_COUNT: usize = 24;
 
 /// Returns the most system data in a block of at most `block_limit` bytes.
-pub fn get_system_data_limit(block_limit: usize, chain: &Chain, context: &Context) -> usize {
+pub fn get_system_data_limit(
+    block_limit: usize,
+    throttle: &Throttle,
+    chain: &Chain,
+    context: &Context,
+) -> usize {
     let is_idle = chain.get_latest().block.header.transaction_count == 0;
     let bytes_per_ms = if is_idle { MAX_IDLE_BYTES_PER_MS } else { MAX_BYTES_PER_MS };
-    block_limit.min(bytes_per_ms * context.config.slots.interval_ms as usize).max(MAX_CHUNK_BYTES)
+    block_limit
+        .min(throttle.scale_bytes(bytes_per_ms * context.config.slots.interval_ms as usize))
+        .max(MAX_CHUNK_BYTES)
 }
 
 /// Shares the system data of a block among the dealers that are sending.
