@@ -21,7 +21,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Connections {
     /// Whether this node has reached enough of the next set.
     pub has_reached_quorum: bool,
-    /// The sample and the other joiners that did not answer at the last ping, or that this node does not ping.
+    /// The sample and the other joiners that did not answer at the last ping. Only a drain pings, so otherwise it has all.
     pub unreachable_peers: Arc<[PeerId]>,
 }
 
@@ -115,15 +115,19 @@ impl NextPeers {
             network.set_availability(is_available);
             self.is_draining = is_draining;
             let timeout = PING_TIMEOUT + Duration::from_millis(2 * self.draft.parameters.max_delay_ms);
-            let (pinged_peers, other_peers) = self.peers.split_at(self.get_peers().len());
+            // Pings by every node would double the packets of a large chain throughout the change.
+            let (pinged_peers, other_peers) =
+                self.peers.split_at(if is_draining { self.peers.len() } else { 0 });
             let silent_peers = pinged_peers.iter().filter(|&&peer| !network.is_responsive(peer, timeout));
             self.unreachable_peers = silent_peers.chain(other_peers).copied().collect();
             pinged_peers.iter().for_each(|&peer| network.ping_peer(peer));
             network.flush();
         }
         // A connection suffices, so that a change can replace validators while applications are failing.
-        let sample = self.peers[..self.sample_size].iter().copied();
-        self.reached_peers.extend(sample.filter(|&peer| network.get_peer_versions(peer).is_some()));
+        if self.reached_peers.len() < self.required_count {
+            let sample = self.peers[..self.sample_size].iter().copied();
+            self.reached_peers.extend(sample.filter(|&peer| network.get_peer_versions(peer).is_some()));
+        }
         let has_reached_quorum = self.reached_peers.len() >= self.required_count;
         Connections { has_reached_quorum, unreachable_peers: self.unreachable_peers.clone() }
     }
