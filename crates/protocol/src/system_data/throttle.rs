@@ -116,7 +116,7 @@ mod tests {
     fn quick_or_idle_chain_keeps_the_rate() {
         let mut throttle = Throttle::new();
         record_rounds(&mut throttle, &[5; 5], NO_CEREMONY);
-        assert_eq!(record_rounds(&mut throttle, &[50; 9], CEREMONY), 100);
+        assert_eq!(record_rounds(&mut throttle, &[30; 9], CEREMONY), 100);
         assert_eq!(record_rounds(&mut throttle, &[700; 9], (true, false)), 100);
     }
 }

@@ -151,6 +151,31 @@ fn check_block_sizes(payload_bytes: usize) -> TestResult {
     run.simulation.finish()
 }
 
+/// Without the added delay, these blocks have at least 450 KB, as the previous test shows.
+#[test]
+fn dealings_yield_while_rounds_are_late() -> TestResult {
+    let mut run = Run::start(256)?;
+    run.run_until(Step::Deal, 20 * SECOND)?;
+    for sender in 0..OLD_COUNT {
+        (0..OLD_COUNT)
+            .for_each(|recipient| run.simulation.network.set_delay_us(sender, recipient, 220 * MILLISECOND));
+    }
+    for _ in 0..12 {
+        for process in 0..OLD_COUNT {
+            // Some validators are not ready just after the delay has risen.
+            let transaction = run.simulation.create_transaction(100, 60_000);
+            run.simulation.submit(process, &transaction);
+            run.simulation.run_for(20 * MILLISECOND)?;
+        }
+        run.apply_next_block()?;
+    }
+    let sizes = Vec::from_iter(run.cluster.blocks.iter().map(|(_, system_data)| system_data.len()));
+    assert!(sizes.iter().rev().take(4).all(|size| (1..=125_000).contains(size)), "{sizes:?}");
+    assert_eq!(run.get_step(), Some(Step::Deal));
+    run.run_until(Step::Ready, 100 * SECOND)?;
+    run.simulation.finish()
+}
+
 /// The dealers are all in the farthest region, and a connection to a proposer takes up to 750 ms to open.
 #[test]
 fn distant_dealers_fill_the_blocks_over_open_connections_and_transactions_stay_in_offers() -> TestResult {
