@@ -2,18 +2,32 @@
 //
 // All waiting requests meet a new epoch at once, so they share one download for each endpoint. They share none between
 // endpoints, because a faulty one could claim an epoch and then stall everybody.
+//
+// A distant epoch takes one request while the group key is unchanged. Otherwise a search finds each handover that has
+// replaced that key.
 
-import { rejectOnAbort } from "./attempt.js";
+import { rejectOnAbort, yieldToEventLoop } from "./attempt.js";
 import { check, encodeInteger } from "./encoding.js";
 import { type Endpoint, MAX_RESPONSE_BYTES } from "./http.js";
 import type { EpochProof, Finality, Genesis, Level } from "./types.js";
-import type { Verifier } from "./verifier.js";
+import { UnknownEpochError, type Verifier } from "./verifier.js";
 
 /** The proof of an epoch with 4,000 validators has 790 KB. */
 const MAX_EPOCH_PROOF_BYTES = 1 << 20;
 /** Each validator of a genesis has about 600 bytes of JSON, and 200 for each share key. */
 const MAX_VALIDATOR_BYTES = 2048;
 const MAX_SHARE_KEY_BYTES = 256;
+/** The most epochs that are requested at once. */
+const MAX_REQUEST_COUNT = 8;
+
+type PendingEpoch = { epoch: number; proof?: EpochProof | undefined };
+
+/** Returns up to `MAX_REQUEST_COUNT` evenly spaced epochs above `knownEpoch`, ascending. The last is `lastEpoch`. */
+function selectEpochs(knownEpoch: number, lastEpoch: number): number[] {
+  const length = Math.min(lastEpoch - knownEpoch, MAX_REQUEST_COUNT);
+  const step = Math.floor((lastEpoch - knownEpoch) / length);
+  return Array.from({ length }, (_, index) => lastEpoch - (length - 1 - index) * step);
+}
 
 export class EpochLoader {
   readonly #downloads = new Map<Endpoint, Promise<void>>();
@@ -42,7 +56,7 @@ export class EpochLoader {
     ];
     for (const epoch of new Set(finalities.flatMap(listEpochs))) {
       encodeInteger("epoch", epoch, 8);
-      while (this.verifier.latestEpoch < epoch) await joinDownload(() => this.#fetchNextEpoch(endpoint));
+      while (!this.verifier.hasEpoch(epoch)) await joinDownload(() => this.#searchEpochs(endpoint, epoch));
       await this.verifier.loadKeys(epoch);
     }
     while (finalities.some((finality) => this.verifier.needsVoteKeyCheck(finality, level)))
@@ -59,13 +73,47 @@ export class EpochLoader {
     return download;
   }
 
-  async #fetchNextEpoch(endpoint: Endpoint): Promise<void> {
-    const epoch = this.verifier.latestEpoch + 1;
+  /**
+   * Installs `lastEpoch`. A handover that does not verify with the nearest known epoch waits for epochs between the two.
+   * Each level of that search divides the distance by about `MAX_REQUEST_COUNT`, which bounds the stack.
+   */
+  async #searchEpochs(endpoint: Endpoint, lastEpoch: number): Promise<void> {
+    const { verifier } = this;
+    const prefetchUpTo = (epoch: number) =>
+      this.#prefetchEpochs(endpoint, selectEpochs(verifier.findKnownEpoch(epoch), epoch));
+    const distance = lastEpoch - verifier.findKnownEpoch(lastEpoch);
+    // The lowest epoch is on top.
+    const stack: PendingEpoch[] =
+      distance > 1 && distance <= MAX_REQUEST_COUNT ? await prefetchUpTo(lastEpoch) : [{ epoch: lastEpoch }];
+    for (let next = stack.pop(); next; next = stack.pop()) {
+      const { epoch } = next;
+      if (verifier.hasEpoch(epoch)) continue;
+      const proof = next.proof ?? (await this.#fetchEpoch(endpoint, epoch));
+      const needsVoteKeys = verifier.hasEpoch(epoch - 1) && verifier.requiresPreviousEpoch(epoch);
+      await (needsVoteKeys ? verifier.loadKeys(epoch - 1) : yieldToEventLoop());
+      try {
+        verifier.addEpoch(proof);
+      } catch (error) {
+        if (!(error instanceof UnknownEpochError)) throw error;
+        stack.push({ epoch, proof }, ...(await prefetchUpTo(epoch - 1)));
+      }
+    }
+  }
+
+  /** Returns `epochs` in reverse order, without the proofs that have failed: on a slow link they may succeed singly. */
+  async #prefetchEpochs(endpoint: Endpoint, epochs: number[]): Promise<PendingEpoch[]> {
+    const requests = epochs.map(async (epoch) => ({
+      epoch,
+      proof: await this.#fetchEpoch(endpoint, epoch).catch(() => undefined),
+    }));
+    return (await Promise.all(requests)).reverse();
+  }
+
+  async #fetchEpoch(endpoint: Endpoint, epoch: number): Promise<EpochProof> {
     const proof = await endpoint.fetchJson<EpochProof>(`/v1/epochs/${epoch}`, {
       maxBytes: MAX_EPOCH_PROOF_BYTES,
     });
     check(proof?.epoch === epoch, `expected epoch ${epoch}, received epoch ${Number(proof?.epoch)}`);
-    await this.verifier.loadKeys(epoch - 1);
-    this.verifier.addEpoch(proof);
+    return proof;
   }
 }

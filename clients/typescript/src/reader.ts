@@ -130,10 +130,10 @@ export class Reader {
     signal?: AbortSignal,
   ): Promise<Finality> {
     await this.epochLoader.loadKeys(endpoint, [finality], level, signal);
-    // A handover invalidates the heights beyond it, so the key has the latest epoch.
+    // A handover invalidates the heights beyond it, so the key has their number.
     const [cache, key] = [
       this.#verifiedFinalities,
-      JSON.stringify([this.verifier.latestEpoch, level, finality]),
+      JSON.stringify([this.verifier.handoverCount, level, finality]),
     ];
     if (!cache.has(key)) {
       const provedLevel = this.verifier.verifyFinality(finality, level);

@@ -37,9 +37,21 @@ export const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 /** Bounds the memory of decoded keys. One finality object needs those of two epochs at most. */
 const MAX_DECODED_EPOCH_COUNT = 8;
+/**
+ * The handovers up to this epoch are always verified in sequence, so that release 0.5.0 accepts the proofs that are
+ * exported from a chain with few changes.
+ */
+const LAST_SEQUENTIAL_EPOCH = 8;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
 const { shortSignatures } = bls12_381;
+
+/** An earlier handover must be added first. */
+export class UnknownEpochError extends VerificationError {
+  constructor(epoch: number) {
+    super(`the validators of epoch ${epoch} are unknown: the proof of each handover up to it is required`);
+  }
+}
 
 type Claim = Equation & { name: string };
 
@@ -162,8 +174,9 @@ export class Verifier extends GroupVerifier {
   readonly #genesisSet: ValidatorSet;
   /** The vote keys of a compact genesis, until they are checked. */
   #uncheckedVoteKeys: string[] | undefined;
-  /** Element i is the verified handover from epoch i. */
+  /** The verified handovers, ascending. Their epochs need not be consecutive. */
   readonly #epochProofs: EpochProof[] = [];
+  #maySkipHandovers = true;
   /** By epoch. The least recently used comes first. */
   readonly #decodedSets = new Map<number, ValidatorSet>();
 
@@ -226,11 +239,49 @@ export class Verifier extends GroupVerifier {
     return hasCheckedKeys(header.epoch) ? "preliminary" : undefined;
   }
 
+  /**
+   * Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret. It is
+   * not the default, because a first proof then needs every epoch. Call it first if a dealer may have kept that secret.
+   */
+  requireEveryHandover(): void {
+    this.#maySkipHandovers = false;
+  }
+
+  /** Whether the handover to `epoch` is verified with the vote keys of the previous one. */
+  requiresPreviousEpoch(epoch: number): boolean {
+    return !this.#maySkipHandovers || epoch <= LAST_SEQUENTIAL_EPOCH;
+  }
+
   get latestEpoch(): number {
+    return this.findKnownEpoch(Infinity);
+  }
+
+  /** The number of verified handovers. It never decreases. */
+  get handoverCount(): number {
     return this.#epochProofs.length;
   }
 
-  /** Returns the verified proofs of all epochs, with which another verifier reaches `latestEpoch`. */
+  /** Returns the highest known epoch up to `epoch`. */
+  findKnownEpoch(epoch: number): number {
+    return this.#findProof(epoch)?.epoch ?? 0;
+  }
+
+  hasEpoch(epoch: number): boolean {
+    return this.findKnownEpoch(epoch) === epoch;
+  }
+
+  #countProofsUpTo(epoch: number): number {
+    let count = this.#epochProofs.length;
+    while ((this.#epochProofs[count - 1]?.epoch ?? -Infinity) > epoch) count--;
+    return count;
+  }
+
+  /** Returns the proof of the highest known epoch up to `epoch`. */
+  #findProof(epoch: number): EpochProof | undefined {
+    return this.#epochProofs[this.#countProofsUpTo(epoch) - 1];
+  }
+
+  /** Returns the verified proofs of the known epochs, with which another verifier reaches `latestEpoch`. */
   getEpochProofs(): EpochProof[] {
     return structuredClone(this.#epochProofs);
   }
@@ -244,8 +295,10 @@ export class Verifier extends GroupVerifier {
   }
 
   /**
-   * Verifies the handover to `proof.epoch`, and installs its keys. That takes the signatures of t vote keys of the
-   * previous epoch, which must be known. Adding the same handover again has no effect.
+   * Verifies the handover to `proof.epoch`, and installs its keys. Adding the same handover again has no effect.
+   *
+   * Up to epoch 8, or after `requireEveryHandover`, the previous epoch must be known. Otherwise any earlier one with the
+   * previous epoch's group key suffices.
    */
   addEpoch(proof: EpochProof): void {
     this.checkHeader(proof?.finality);
@@ -255,13 +308,24 @@ export class Verifier extends GroupVerifier {
     check(epoch === previousEpoch + 1, `a block of epoch ${previousEpoch} can install only the next epoch`);
     check(handover?.kind === "regular", "handover.kind must be regular");
     checkCommitment(proof, handover);
-    this.verifyFinality(finality, "full");
+    if (this.requiresPreviousEpoch(epoch)) this.verifyFinality(finality, "full");
+    else this.#verifyThresholdSignature(finality);
     this.#insertProof(normalizeEpochProof({ ...proof, finality }));
   }
 
+  /** Verifies `finality` with the group key of the highest known epoch up to its own. */
+  #verifyThresholdSignature(finality: Finality): void {
+    const knownEpoch = this.findKnownEpoch(finality.header.epoch);
+    const { groupKey } = this.#getValidatorSet(knownEpoch);
+    const claims = [buildThresholdClaim(finality, this.checkHeader(finality), groupKey)];
+    if (knownEpoch === finality.header.epoch) checkClaims(claims);
+    else if (!verifyEquations(claims)) throw new UnknownEpochError(finality.header.epoch);
+    this.#checkHeight(finality.header);
+  }
+
   #insertProof(proof: EpochProof): void {
-    const known = this.#epochProofs[proof.epoch - 1];
-    if (known) {
+    const known = this.#findProof(proof.epoch);
+    if (known?.epoch === proof.epoch) {
       check(
         known.finality.block_hash === proof.finality.block_hash &&
           equalBytes(computeEpochHash(known), computeEpochHash(proof)),
@@ -270,16 +334,13 @@ export class Verifier extends GroupVerifier {
       return;
     }
     this.#loadValidatorSet(proof);
-    this.#epochProofs.push(proof);
+    this.#epochProofs.splice(this.#countProofsUpTo(proof.epoch), 0, proof);
   }
 
   #getValidatorSet(epoch: number): ValidatorSet {
     if (epoch === 0) return this.#genesisSet;
-    const proof = this.#epochProofs[epoch - 1];
-    check(
-      proof,
-      `the validators of epoch ${epoch} are unknown: the proof of each handover up to it is required`,
-    );
+    const proof = this.#findProof(epoch);
+    if (proof?.epoch !== epoch) throw new UnknownEpochError(epoch);
     return this.#loadValidatorSet(proof);
   }
 
@@ -292,9 +353,16 @@ export class Verifier extends GroupVerifier {
     return set;
   }
 
-  /** Returns 0 for the epoch before the genesis. */
-  #getLastHeight(epoch: number): number {
-    return epoch < 0 ? 0 : (this.#epochProofs[epoch]?.finality.header.height ?? Infinity);
+  /** Returns the heights of the nearest known handovers before and after the blocks of `epoch`. */
+  #getHandoverHeights(epoch: number): [previous: number, next: number] {
+    const count = this.#countProofsUpTo(epoch);
+    const getHeight = (index: number) => this.#epochProofs[index]?.finality.header.height;
+    return [getHeight(count - 1) ?? 0, getHeight(count) ?? Infinity];
+  }
+
+  #checkHeight({ epoch, height }: Header): void {
+    const [previous, next] = this.#getHandoverHeights(epoch);
+    check(height > previous && height <= next, `height ${height} is outside epoch ${epoch}`);
   }
 
   override verifyFinality(finality: Finality, least: Level = "full"): Level {
@@ -320,12 +388,8 @@ export class Verifier extends GroupVerifier {
   #buildClaims(finality: Finality, least: Level): Claim[] {
     const message = this.checkHeader(finality);
     const { header, preliminary, full, saved } = finality;
-    const { epoch, height } = header;
-    const set = this.#getValidatorSet(epoch);
-    check(
-      height > this.#getLastHeight(epoch - 1) && height <= this.#getLastHeight(epoch),
-      `height ${height} is outside epoch ${epoch}`,
-    );
+    const set = this.#getValidatorSet(header.epoch);
+    this.#checkHeight(header);
     check(preliminary, "the preliminary certificate is missing");
     const level = checkLevel(saved != null ? "saved" : full != null ? "full" : "preliminary", least);
     const claims = [buildAggregateClaim("preliminary", preliminary, message, set, set.threshold)];
@@ -343,10 +407,8 @@ export class Verifier extends GroupVerifier {
     check(height >= header.height, `saved.height is below the block's height ${header.height}`);
     const set = this.#getValidatorSet(epoch);
     // A new set casts its first store votes for the last block of the previous epoch.
-    check(
-      height >= this.#getLastHeight(epoch - 1) && height <= this.#getLastHeight(epoch),
-      `saved.height ${height} is outside epoch ${epoch}`,
-    );
+    const [previous, next] = this.#getHandoverHeights(epoch);
+    check(height >= previous && height <= next, `saved.height ${height} is outside epoch ${epoch}`);
     return buildAggregateClaim("saved", saved, message, set, set.faultBound + 1);
   }
 }

@@ -143,7 +143,7 @@ test("concurrent submissions download each epoch once", async (context) => {
   });
   const { client } = await startEndpoints(context, [handler], {}, genesis);
   await Promise.all(Array.from({ length: 20 }, () => client.submit(payment, "saved")));
-  assert.deepEqual(requestedEpochs, [1, 2, 3]);
+  assert.deepEqual(requestedEpochs.sort(), [1, 2, 3]);
 });
 
 test("the client leaves an endpoint whose handover is forged, repeated or missing", async (context) => {

@@ -1,7 +1,7 @@
 //! A verifier that verifies each distinct finality object once.
 //!
 //! The cache key covers every field of the object, so a hit never vouches for unverified bytes. It also covers the
-//! latest epoch, because a handover invalidates the heights beyond it, and whether the vote keys are checked.
+//! number of handovers, because each invalidates the heights beyond it, and whether the vote keys are checked.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -96,7 +96,7 @@ impl CachingVerifier {
 
     fn get_entry(&self, finality: &Finality) -> Entry {
         let Finality { header, block_hash, preliminary, full, saved } = finality;
-        let state = (self.get_latest_epoch(), self.has_unchecked_vote_keys());
+        let state = (self.get_handover_count(), self.has_unchecked_vote_keys());
         let encoded = borsh::to_vec(&(state, header, block_hash, preliminary, full, saved));
         let key = Hash::compute(&[&encoded.expect("encoding into memory cannot fail")]);
         let Entries { by_key, insertion_order } = &mut *self.entries.lock();

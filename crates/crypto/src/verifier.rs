@@ -123,6 +123,7 @@ pub struct Verifier {
     /// The vote keys of a compact genesis, in the order of the indices. Otherwise empty.
     compact_vote_keys: Vec<PublicKey>,
     has_unchecked_vote_keys: AtomicBool,
+    may_skip_handovers: AtomicBool,
 }
 
 impl Verifier {
@@ -160,7 +161,10 @@ impl Verifier {
         vote_keys: Vec<PublicKey>,
     ) -> Result<Self, Error> {
         let keys = EpochKeys::new(chain_id, Epoch::ZERO, group_key, vote_keys)?;
-        Ok(Self::from_table(EpochTable::new(chain_id, Epoch::ZERO, 1, keys)))
+        Ok(Self {
+            may_skip_handovers: true.into(),
+            ..Self::from_table(EpochTable::new(chain_id, Epoch::ZERO, 1, keys))
+        })
     }
 
     fn from_table(table: EpochTable) -> Self {
@@ -168,6 +172,7 @@ impl Verifier {
             epochs: Mutex::new(table),
             compact_vote_keys: Vec::new(),
             has_unchecked_vote_keys: false.into(),
+            may_skip_handovers: false.into(),
         }
     }
 

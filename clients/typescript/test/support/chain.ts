@@ -66,7 +66,7 @@ export class MockChain {
   }
 
   getFinality(height: number): Finality {
-    this.#finalities[height] ??= this.#certifyHeader(this.blocks[height - 1]?.header as Header);
+    this.#finalities[height] ??= this.certifyHeader(this.blocks[height - 1]?.header as Header);
     return this.#finalities[height];
   }
 
@@ -84,7 +84,7 @@ export class MockChain {
     };
   }
 
-  #certifyHeader(header: Header): Finality {
+  certifyHeader(header: Header, groupSecret = 1n): Finality {
     const message = encodeCommitMessage(hexToBytes(this.genesis.chain_id), header);
     const preliminary = this.#signAggregate(message);
     return {
@@ -93,7 +93,7 @@ export class MockChain {
       preliminary,
       full: {
         contributors: preliminary.signers,
-        signature: shortSignatures.hash(message, GROUP_DST).toHex(),
+        signature: shortSignatures.hash(message, GROUP_DST).multiplyUnsafe(groupSecret).toHex(),
       },
     };
   }

@@ -105,7 +105,7 @@ impl TrustRoot {
             });
         }
         ensure!(
-            epoch <= verifier.get_latest_epoch(),
+            verifier.has_epoch(epoch) && verifier.has_epoch(finality.header.get_epoch()),
             "the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL"
         );
         Ok(())

@@ -60,7 +60,7 @@ impl Client {
         timeout: impl Into<Option<Duration>>,
     ) -> Result<Served<ResultProof>, Error> {
         self.check_application()?;
-        let timeout = timeout.into().unwrap_or(self.endpoints.timing.get_default_wait_timeout());
+        let timeout = timeout.into();
         let (latest_errors, total_bytes) = (Mutex::new(Vec::new()), AtomicUsize::new(0));
         let should_retry = |errors: &[EndpointError]| {
             *latest_errors.lock() = errors.to_vec();
@@ -74,8 +74,11 @@ impl Client {
                 Ok((self.fetch_result(index, id, height, level, kind).await?, Delivery::Result))
             },
         );
-        let result = tokio::time::timeout(timeout, request).await;
-        result.unwrap_or_else(|_| Err(Error::Timeout(latest_errors.lock().clone())))
+        tokio::select! {
+            biased;
+            result = request => result,
+            () = self.wait_for_timeout(timeout) => Err(Error::Timeout(latest_errors.lock().clone())),
+        }
     }
 
     /// Returns the application's answer. With `prove` and code 0, it has the verified `execution` of its `app_height`.

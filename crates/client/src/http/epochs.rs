@@ -2,21 +2,57 @@
 //!
 //! All waiting requests meet a new epoch at once, so they share one download for each endpoint. They share none between
 //! endpoints, because a faulty one could claim an epoch and then stall everybody.
+//!
+//! A distant epoch takes one request while the group key is unchanged. Otherwise a search finds each handover that has
+//! replaced that key.
 
-use std::sync::atomic::AtomicUsize;
+use std::{sync::atomic::AtomicUsize, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
+use tiercert_crypto::VerifyError;
 use tiercert_types::{Epoch, EpochProof, Finality, Level};
+use tokio::time::sleep;
 
 use super::{Client, Error, Failure, transport::fetch_large_json};
 
 /// The proof of an epoch with 4,000 validators has 790 KB.
 const MAX_EPOCH_PROOF_BYTES: usize = 1 << 20;
+/// The most epochs that are requested at once.
+const MAX_REQUEST_COUNT: u64 = 8;
+
+/// Returns up to [`MAX_REQUEST_COUNT`] evenly spaced epochs above `known_epoch`, ascending. The last is `last_epoch`.
+fn select_epochs(known_epoch: Epoch, last_epoch: Epoch) -> Vec<Epoch> {
+    let distance = last_epoch.0.saturating_sub(known_epoch.0);
+    let count = distance.min(MAX_REQUEST_COUNT);
+    (0..count).rev().map(|index| Epoch(last_epoch.0 - index * (distance / count))).collect()
+}
 
 impl Client {
-    /// Verifies every handover up to `epoch`. All other methods do that when they need it.
+    /// Verifies every handover up to `epoch`. All other methods load only the epochs that they need.
     pub async fn load_epochs(&self, epoch: Epoch) -> Result<(), Error> {
-        self.endpoints.request_any(|index| self.fetch_epochs(index, epoch)).await.map(drop)
+        let fetch_all = |index| async move {
+            for next_epoch in (1..=epoch.0).map(Epoch) {
+                // Each download also installs the epochs between the nearest known one and its own.
+                let batch_end = epoch.min(Epoch(next_epoch.0.saturating_add(MAX_REQUEST_COUNT - 1)));
+                if !self.get_verifier().has_epoch(next_epoch) {
+                    self.fetch_epochs(index, batch_end).await?;
+                    self.fetch_epochs(index, next_epoch).await?;
+                }
+            }
+            Ok(())
+        };
+        self.endpoints.request_any(fetch_all).await.map(drop)
+    }
+
+    /// Waits for `timeout`, or by default until a whole default timeout has passed without a newly verified handover.
+    pub(super) async fn wait_for_timeout(&self, timeout: Option<Duration>) {
+        loop {
+            let handover_count = self.get_verifier().get_handover_count();
+            sleep(timeout.unwrap_or(self.endpoints.timing.get_default_wait_timeout())).await;
+            if timeout.is_some() || self.get_verifier().get_handover_count() == handover_count {
+                return;
+            }
+        }
     }
 
     /// Downloads what the verifier lacks to prove `level` with `finality`. All other methods do that when they need it.
@@ -35,7 +71,9 @@ impl Client {
             let start = || self.clone().check_vote_keys(index).boxed();
             self.endpoints.list[index].epoch_download.join_or_start(Epoch::ZERO, start).await?;
         }
-        self.fetch_epochs(index, finality.get_latest_epoch()).await
+        let header_epoch = finality.header.get_epoch();
+        self.fetch_epochs(index, header_epoch).await?;
+        self.fetch_epochs(index, finality.saved.as_ref().map_or(header_epoch, |saved| saved.epoch)).await
     }
 
     async fn check_vote_keys(self, index: usize) -> Result<(), Failure> {
@@ -44,19 +82,52 @@ impl Client {
         self.get_verifier().check_vote_keys(&complete).map_err(Failure::from_invalid)
     }
 
-    /// Cancel-safe: the verifier keeps each epoch as it arrives.
-    pub(super) async fn fetch_epochs(&self, index: usize, last_epoch: Epoch) -> Result<(), Failure> {
-        while let latest_epoch = self.get_verifier().get_latest_epoch()
-            && latest_epoch < last_epoch
-        {
-            let epoch = Epoch(latest_epoch.0 + 1);
-            let start = || self.clone().fetch_epoch(index, epoch).boxed();
-            self.endpoints.list[index].epoch_download.join_or_start(epoch, start).await?;
+    /// Installs `epoch`, and the earlier ones that this needs. Cancel-safe: the verifier keeps each epoch as it arrives.
+    pub(super) async fn fetch_epochs(&self, index: usize, epoch: Epoch) -> Result<(), Failure> {
+        if self.get_verifier().has_epoch(epoch) {
+            return Ok(());
+        }
+        let start = || self.clone().search_epochs(index, epoch).boxed();
+        self.endpoints.list[index].epoch_download.join_or_start(epoch, start).await
+    }
+
+    /// A handover that does not verify with the nearest known epoch waits for epochs between the two. Each level of that
+    /// search divides the distance by about [`MAX_REQUEST_COUNT`], which bounds the stack.
+    async fn search_epochs(self, index: usize, last_epoch: Epoch) -> Result<(), Failure> {
+        let verifier = self.get_verifier();
+        let known_epoch = verifier.find_known_epoch(last_epoch);
+        // The lowest epoch is on top.
+        let mut stack = match last_epoch.0 - known_epoch.0 {
+            2..=MAX_REQUEST_COUNT => {
+                self.prefetch_epochs(index, select_epochs(known_epoch, last_epoch)).await
+            }
+            _ => vec![(last_epoch, None)],
+        };
+        while let Some((epoch, proof)) = stack.pop() {
+            let proof = match proof {
+                _ if verifier.has_epoch(epoch) => continue,
+                Some(proof) => proof,
+                None => self.fetch_epoch(index, epoch).await?,
+            };
+            match verifier.add_epoch(&proof) {
+                Err(VerifyError::UnknownEpoch(_)) => {
+                    let epochs = select_epochs(verifier.find_known_epoch(epoch - 1), epoch - 1);
+                    stack.push((epoch, Some(proof)));
+                    stack.extend(self.prefetch_epochs(index, epochs).await);
+                }
+                result => result.map_err(|error| Failure::Invalid(format!("epoch {epoch}: {error}")))?,
+            }
         }
         Ok(())
     }
 
-    async fn fetch_epoch(self, index: usize, epoch: Epoch) -> Result<(), Failure> {
+    /// Returns `epochs` in reverse order, without the proofs that have failed: on a slow link they may succeed singly.
+    async fn prefetch_epochs(&self, index: usize, epochs: Vec<Epoch>) -> Vec<(Epoch, Option<EpochProof>)> {
+        let proofs = join_all(epochs.iter().map(|&epoch| self.fetch_epoch(index, epoch))).await;
+        epochs.into_iter().zip(proofs.into_iter().map(Result::ok)).rev().collect()
+    }
+
+    async fn fetch_epoch(&self, index: usize, epoch: Epoch) -> Result<EpochProof, Failure> {
         let request = self.endpoints.list[index].get(&format!("/v1/epochs/{epoch}"));
         let timeout = self.endpoints.get_request_timeout();
         let proof: EpochProof =
@@ -64,7 +135,6 @@ impl Client {
         if proof.epoch != epoch {
             return Err(Failure::Invalid(format!("expected epoch {epoch}, received epoch {}", proof.epoch)));
         }
-        (self.get_verifier().add_epoch(&proof))
-            .map_err(|error| Failure::Invalid(format!("epoch {epoch}: {error}")))
+        Ok(proof)
     }
 }

@@ -9,10 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiercert_types::{Finality, Hash, Level, MAX_PAYLOAD_BYTES, Transaction, TransactionProof};
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep},
-};
+use tokio::{sync::Notify, time::Instant};
 
 use super::{
     Client, EndpointError, Error, Failure, Served,
@@ -109,7 +106,7 @@ impl Client {
     /// Returns the transaction's verified proof, however long ago it became final. Only
     /// [`Error::NeverIncluded`] proves that it was left out: after any other error it may be final.
     ///
-    /// A `timeout` of `None` is 10 s, or more on a slow chain, and lets a search of old blocks finish.
+    /// A `timeout` of `None` is 10 s, or more on a slow chain, and lets a search of old blocks or of epochs finish.
     pub async fn submit_and_wait(
         &self,
         transaction: &Transaction,
@@ -146,7 +143,7 @@ impl Client {
             }
         };
         let deadline = async {
-            sleep(timeout.unwrap_or(self.endpoints.timing.get_default_wait_timeout())).await;
+            self.wait_for_timeout(timeout).await;
             if timeout.is_none() {
                 drop(search_lock.lock().await);
             }

@@ -193,3 +193,28 @@ pub fn build_transaction(slot: Slot, index: u32) -> Transaction {
         expires_at_ms: GENESIS_TIME_MS + 500 * slot + 1000,
     }
 }
+
+/// Returns a chain whose block `h` is the only one of epoch `h - 1`, and holds `build_transaction(h, 0)`. The epochs in
+/// `new_key_epochs` have new validators and a new group key.
+pub fn build_long_epoch_chain(last_epoch: u64, new_key_epochs: &[u64]) -> Arc<MockChain> {
+    let mut keys = TestChain::new(4, 1);
+    keys.edit_genesis(|genesis| genesis.genesis_time_ms = GENESIS_TIME_MS);
+    let mut chain =
+        MockChain { keys: keys.clone(), epochs: Vec::new(), results: Vec::new(), blocks: Vec::new() };
+    for height in 1..=last_epoch + 1 {
+        let mut next = if new_key_epochs.contains(&height) {
+            keys.create_successor_with_new_key(4)
+        } else {
+            keys.clone()
+        };
+        next.epoch = Epoch(height);
+        let parent = chain.blocks.last().map(|(block, _)| block);
+        let block = keys.build_last_block(parent, height, &[build_transaction(height, 0)], &next);
+        let (proof, finality) =
+            (EpochStart::new(next.get_epoch_info(), &block).to_proof(), keys.build_finality(&block));
+        chain.epochs.push(MockEpoch { keys: next.clone(), proof });
+        chain.blocks.push((block, finality));
+        keys = next;
+    }
+    Arc::new(chain)
+}

@@ -5,8 +5,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::json;
 use tiercert_client::{
-    Epoch, FollowEvent, Level, Options, Outcome, Start,
-    testing::{Behavior, MockEndpoint, build_epoch_chain, build_epoch_chain_at, build_transaction},
+    Epoch, FollowEvent, Level, Options, Outcome, Start, Verifier, VerifyError,
+    testing::{
+        Behavior, MockEndpoint, build_epoch_chain, build_epoch_chain_at, build_long_epoch_chain,
+        build_transaction,
+    },
 };
 use tokio::time::{sleep, timeout};
 
@@ -107,4 +110,85 @@ async fn a_stale_endpoint_does_not_win_while_the_handovers_of_a_current_one_arri
     stale.set_tip_height(2);
     let outcome = client.get_outcome(&Default::default(), 5200, Level::Full).await;
     assert_eq!(outcome.unwrap(), Outcome::NeverIncluded { height: 11 });
+}
+
+#[tokio::test]
+async fn a_first_proof_skips_the_handovers_that_keep_the_group_key() {
+    for (new_key_epochs, max_request_count) in [(&[][..], 1), (&[200], 1), (&[3, 77, 78, 199], 80)] {
+        let chain = build_long_epoch_chain(200, new_key_epochs);
+        let (client, [endpoint]) = start_endpoints(&chain, [Behavior::Honest], get_options());
+        let proof =
+            client.submit_and_wait(&build_transaction(201, 0), Level::Saved, LONG_TIMEOUT).await.unwrap();
+        assert!(count_epoch_requests(&endpoint) <= max_request_count, "{new_key_epochs:?}");
+        let old = client.get_finality(101, Level::Preliminary).await.unwrap().value;
+
+        let offline = Verifier::new(&chain.keys.genesis).unwrap();
+        for proof in client.get_verifier().get_epoch_proofs(Epoch::MAX) {
+            offline.add_epoch(&proof).unwrap();
+        }
+        assert_eq!(offline.verify_transaction(&proof.value, Level::Saved), Ok(Level::Saved));
+        assert_eq!(offline.verify_finality(&old, Level::Preliminary), Ok(Level::Preliminary));
+    }
+}
+
+#[tokio::test]
+async fn every_handover_is_downloaded_once_if_each_is_required() {
+    let new_key_epochs = Vec::from_iter(1..=100);
+    for (new_key_epochs, requires_every_handover) in [(&new_key_epochs[..], false), (&[], true)] {
+        let (client, [endpoint]) =
+            start_endpoints(&build_long_epoch_chain(100, new_key_epochs), [Behavior::Honest], get_options());
+        if requires_every_handover {
+            client.get_verifier().require_every_handover();
+        }
+        client.get_latest_finality(Level::Full).await.unwrap();
+        assert_eq!((count_epoch_requests(&endpoint), client.get_verifier().get_handover_count()), (100, 100));
+    }
+}
+
+#[tokio::test]
+async fn load_epochs_installs_the_skipped_epochs() {
+    let (client, _endpoints) =
+        start_endpoints(&build_long_epoch_chain(30, &[]), [Behavior::Honest], get_options());
+    client.get_finality(17, Level::Full).await.unwrap();
+    client.load_epochs(Epoch(30)).await.unwrap();
+    assert_eq!(client.get_verifier().get_handover_count(), 30);
+}
+
+#[tokio::test]
+async fn a_distant_handover_under_another_group_key_is_an_invalid_response() {
+    let (chain, forged) = (build_long_epoch_chain(100, &[]), build_long_epoch_chain(100, &[50]));
+    let forged_proofs = Vec::from_iter(forged.epochs.iter().map(|epoch| json!(epoch.proof)));
+    let behavior = tamper_with(move |path, value| {
+        if let Some(epoch @ 51..) =
+            path.strip_prefix("/v1/epochs/").and_then(|text| text.parse::<usize>().ok())
+        {
+            *value = forged_proofs[epoch - 1].clone();
+        }
+    });
+    let (client, _endpoints) = start_endpoints(&chain, [behavior], get_options());
+    assert_invalid(client.get_latest_finality(Level::Full).await, "epoch 51");
+    assert_eq!(client.get_verifier().get_latest_epoch(), Epoch(50));
+}
+
+#[test]
+fn a_skip_requires_the_commitment_the_present_group_key_and_a_height_of_its_range() {
+    let (chain, stale) = (build_long_epoch_chain(30, &[20]), build_long_epoch_chain(30, &[]));
+    let verifier = Verifier::new(&chain.keys.genesis).unwrap();
+    let mut forged = chain.epochs[19].proof.clone();
+    forged.vote_keys.swap(0, 1);
+    assert_eq!(verifier.add_epoch(&forged), Err(VerifyError::UncommittedEpoch));
+    verifier.add_epoch(&chain.epochs[19].proof).unwrap();
+    assert_eq!(verifier.add_epoch(&stale.epochs[29].proof), Err(VerifyError::UnknownEpoch(29)));
+
+    let (keys, next) = (&chain.epochs[24].keys, &chain.epochs[25].keys);
+    let early =
+        tiercert_types::EpochStart::new(next.get_epoch_info(), &keys.build_last_block(None, 1, &[], next));
+    assert_eq!(
+        verifier.add_epoch(&early.to_proof()),
+        Err(VerifyError::HeightOutsideEpoch { height: 1, epoch: 25 })
+    );
+
+    let strict = Verifier::new(&chain.keys.genesis).unwrap();
+    strict.require_every_handover();
+    assert_eq!(strict.add_epoch(&chain.epochs[19].proof), Err(VerifyError::UnknownEpoch(19)));
 }

@@ -1,4 +1,4 @@
-//! The consecutive epochs that a verifier knows.
+//! The epochs that a verifier knows. They need not be consecutive.
 
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
@@ -11,7 +11,7 @@ const MAX_DECODED_EPOCH_COUNT: usize = 8;
 
 pub struct KnownEpoch {
     pub keys: Arc<EpochKeys>,
-    /// Those of the latest epoch end at `u64::MAX`.
+    /// They end before the next known epoch, or at `u64::MAX`.
     pub heights: RangeInclusive<u64>,
 }
 
@@ -21,7 +21,7 @@ pub struct EpochTable {
     root_epoch: Epoch,
     root_height: u64,
     root_keys: Arc<EpochKeys>,
-    /// The verified proofs of the epochs after the root.
+    /// The verified proofs of epochs after the root, ascending.
     proofs: Vec<Arc<EpochProof>>,
     /// The most recently used come first.
     decoded_keys: VecDeque<(Epoch, Arc<EpochKeys>)>,
@@ -42,8 +42,13 @@ impl EpochTable {
         &self.proofs[..self.proofs.partition_point(|proof| proof.epoch <= epoch)]
     }
 
+    /// Returns the highest known epoch up to `epoch`, or the root if that is higher.
+    pub fn find_known_epoch(&self, epoch: Epoch) -> Epoch {
+        self.get_proofs(epoch).last().map_or(self.root_epoch, |proof| proof.epoch)
+    }
+
     pub fn get_epoch(&mut self, epoch: Epoch) -> Result<KnownEpoch, VerifyError> {
-        if !(self.root_epoch..=self.get_latest_epoch()).contains(&epoch) {
+        if self.find_known_epoch(epoch) != epoch {
             return Err(VerifyError::UnknownEpoch(epoch.0));
         }
         let proofs = self.get_proofs(epoch);
@@ -57,7 +62,7 @@ impl EpochTable {
         })
     }
 
-    /// `proof` must have been verified against the epoch before its own.
+    /// `proof` must have been verified against an earlier epoch.
     pub fn insert_proof(&mut self, proof: EpochProof) -> Result<(), VerifyError> {
         if let Some(known) = self.get_proofs(proof.epoch).last().filter(|known| known.epoch == proof.epoch) {
             let is_same = known.finality.block_hash == proof.finality.block_hash
@@ -65,7 +70,8 @@ impl EpochTable {
             return is_same.then_some(()).ok_or(VerifyError::ConflictingEpoch(proof.epoch.0));
         }
         self.load_keys(&proof)?;
-        self.proofs.push(Arc::new(proof));
+        let index = self.get_proofs(proof.epoch).len();
+        self.proofs.insert(index, Arc::new(proof));
         Ok(())
     }
 

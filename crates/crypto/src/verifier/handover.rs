@@ -1,14 +1,27 @@
-//! Following handovers. Only the signatures of t vote keys of an epoch install the next one.
+//! Following handovers, in sequence by the vote keys of each epoch, or directly by an unchanged group key.
+//!
+//! The threshold signature of an epoch's last block takes t shares, so it authenticates the next epoch without the
+//! epochs before. See `journal/skipping-handovers.md`.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
-use tiercert_types::{Epoch, EpochProof, EpochStart, Hash, Level};
+use tiercert_types::{Epoch, EpochProof, EpochStart, Finality, Hash, Level};
 
-use super::{Verifier, epochs::EpochTable};
+use super::{GroupVerifier, Verifier, epochs::EpochTable};
 use crate::{Error, VerifyError, epoch_keys::EpochKeys};
 
+/// The handovers up to this epoch are always verified in sequence, so that release 0.5.0 accepts the proofs that are
+/// exported from a chain with few changes.
+const LAST_SEQUENTIAL_EPOCH: Epoch = Epoch(8);
+
 impl Verifier {
-    /// Creates a verifier that trusts `start`, and knows no earlier epoch.
+    /// Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret.
+    /// It is not the default, because a first proof then needs every epoch. Call it first if a dealer may have kept that secret.
+    pub fn require_every_handover(&self) {
+        self.may_skip_handovers.store(false, Ordering::Relaxed);
+    }
+
+    /// Creates a verifier that trusts `start`, knows no earlier epoch, and requires every later handover.
     pub fn from_epoch_start(chain_id: Hash, start: &EpochStart) -> Result<Self, Error> {
         let EpochProof { epoch, group_key, vote_keys, .. } = start.to_proof();
         let keys = EpochKeys::new(chain_id, epoch, &group_key, vote_keys)?;
@@ -19,13 +32,29 @@ impl Verifier {
         self.epochs.lock().get_latest_epoch()
     }
 
+    /// Returns the highest known epoch up to `epoch`.
+    pub fn find_known_epoch(&self, epoch: Epoch) -> Epoch {
+        self.epochs.lock().find_known_epoch(epoch)
+    }
+
+    pub fn has_epoch(&self, epoch: Epoch) -> bool {
+        self.find_known_epoch(epoch) == epoch
+    }
+
+    /// Returns the number of verified handovers. It never decreases.
+    pub fn get_handover_count(&self) -> usize {
+        self.epochs.lock().get_proofs(Epoch::MAX).len()
+    }
+
     /// Returns the verified proofs of the epochs up to `epoch`, with which another verifier reaches it.
     pub fn get_epoch_proofs(&self, epoch: Epoch) -> Vec<Arc<EpochProof>> {
         self.epochs.lock().get_proofs(epoch).to_vec()
     }
 
-    /// Verifies the handover to `proof.epoch`, and installs its keys. The previous epoch must be known. Adding the
-    /// same handover again has no effect.
+    /// Verifies the handover to `proof.epoch`, and installs its keys. Adding the same handover again has no effect.
+    ///
+    /// [`VerifyError::UnknownEpoch`] means that an earlier handover must be added first: the previous one up to epoch 8
+    /// or with [`Self::require_every_handover`], and otherwise the one that has replaced the group key.
     pub fn add_epoch(&self, proof: &EpochProof) -> Result<(), VerifyError> {
         let header = &proof.finality.header;
         if header.epoch.checked_add(1) != Some(proof.epoch.0) {
@@ -39,7 +68,29 @@ impl Verifier {
         }
         let mut verified_proof = proof.clone();
         verified_proof.finality.saved = None;
-        self.verify_finality(&verified_proof.finality, Level::Full)?;
+        if self.may_skip_handovers.load(Ordering::Relaxed) && proof.epoch > LAST_SEQUENTIAL_EPOCH {
+            self.verify_threshold_signature(&verified_proof.finality)?;
+        } else {
+            self.verify_finality(&verified_proof.finality, Level::Full)?;
+        }
         self.epochs.lock().insert_proof(verified_proof)
+    }
+
+    /// Verifies `finality` with the group key of the highest known epoch up to its own.
+    fn verify_threshold_signature(&self, finality: &Finality) -> Result<(), VerifyError> {
+        let (height, epoch) = (finality.header.height, finality.header.get_epoch());
+        let known_epoch = self.find_known_epoch(epoch);
+        let chain_id = self.epochs.lock().chain_id;
+        let known = self.get_epoch(known_epoch)?;
+        match (GroupVerifier { chain_id, group_key: known.keys.group_key })
+            .verify_finality(finality, Level::Full)
+        {
+            Err(VerifyError::InvalidSignature(_)) if known_epoch < epoch => {
+                Err(VerifyError::UnknownEpoch(epoch.0))
+            }
+            Err(error) => Err(error),
+            Ok(_) if known.heights.contains(&height) => Ok(()),
+            Ok(_) => Err(VerifyError::HeightOutsideEpoch { height, epoch: epoch.0 }),
+        }
     }
 }

@@ -49,6 +49,8 @@ pub fn sync_state(config_path: &Path, urls: &[String]) -> Result<SyncSummary> {
     [config_path, &config.data_dir].into_iter().try_for_each(check_directory_owner)?;
     let runtime = Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
     let client = Client::new(genesis.clone(), urls, Options::default())?;
+    // No validator accepts anything on a threshold signature alone.
+    client.get_verifier().require_every_handover();
     let vote_key = keys.map(|keys| keys.vote_key);
     let store = open_store(&config, &genesis, vote_key)?;
     let files = Arc::new(CeremonyFiles { config, vote_key, secrets: Default::default() });
