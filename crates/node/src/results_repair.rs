@@ -2,35 +2,34 @@
 //!
 //! It covers the retained blocks that the application has executed, or has skipped with a snapshot. No source is trusted.
 
+mod page;
+
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     mem,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::StreamExt;
 use tiercert_api::ApplicationHost;
 use tiercert_config::NodeConfig;
-use tiercert_types::replication::{MAX_FRAME_BYTES, ResultsPage};
-use tokio::{
-    runtime::Builder,
-    time::{sleep, timeout},
-};
+use tiercert_types::replication::MAX_FRAME_BYTES;
+use tokio::{runtime::Builder, time::sleep};
 
+use self::page::read_page;
 use crate::{gateway::GatewayClient, node::Node, threads::spawn_thread, upstreams::Upstreams};
 
 /// The pause when nothing is missing, and when every source has failed.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause after each request, which bounds the load on the sources.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
-/// It allows a page of 2 MiB on a link of 0.6 Mbit/s.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay between two scans of the index doubles up to this.
 const MAX_SCAN_DELAY: Duration = Duration::from_secs(600);
 /// The peers that are asked beside the configured URLs. Each scan draws others.
 const MAX_PEER_COUNT: usize = 8;
+/// The application's largest response, and the fixed fields of the results of the fullest block.
+const MAX_BLOCK_RESULTS_BYTES: usize = (2 << 30) + (128 << 20);
 
 struct ResultsRepairer {
     /// It must not keep the application's process alive.
@@ -88,11 +87,13 @@ impl ResultsRepairer {
         else {
             return 0;
         };
-        let mut useless_count = 0;
+        let (mut useless_count, mut large_heights) = (0, Vec::new());
         while !heights.is_empty() && useless_count < indices.len() {
             let (index, missing_count) = (indices.remove(0), heights.len());
-            match self.fetch_page(&upstreams, index, heights).await {
-                Ok(()) => {
+            match self.fetch_page(&upstreams, index, heights, MAX_FRAME_BYTES).await {
+                Ok(large_height) => {
+                    // A page ends with such a block, so it would hide every later one.
+                    large_heights.extend(large_height.filter(|height| heights.remove(height)));
                     indices.push(index);
                     useless_count = if heights.len() < missing_count { 0 } else { useless_count + 1 };
                 }
@@ -100,12 +101,34 @@ impl ResultsRepairer {
             }
             sleep(REQUEST_INTERVAL).await;
         }
+        for app_height in large_heights {
+            if !self.repair_large_block(&upstreams, &indices, app_height).await {
+                heights.insert(app_height);
+            }
+        }
         if indices.is_empty() {
             sleep(IDLE_INTERVAL).await;
         } else {
             self.sources = Some((upstreams, indices));
         }
         initial_count - heights.len()
+    }
+
+    /// Returns whether it has succeeded. Nothing certifies the size, so a source may exceed the usual limit only after
+    /// no other has supplied the block within it.
+    async fn repair_large_block(&self, upstreams: &Upstreams, indices: &[usize], app_height: u64) -> bool {
+        let mut heights = BTreeSet::from([app_height]);
+        let mut requests = VecDeque::from_iter(indices.iter().map(|&index| (index, MAX_FRAME_BYTES)));
+        while let Some((index, max_bytes)) = requests.pop_front().filter(|_| !heights.is_empty()) {
+            match self.fetch_page(upstreams, index, &mut heights, max_bytes).await {
+                Ok(Some(_)) if max_bytes == MAX_FRAME_BYTES => {
+                    requests.push_back((index, MAX_BLOCK_RESULTS_BYTES))
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!(source = index, "cannot fetch results: {error:#}"),
+            }
+        }
+        heights.is_empty()
     }
 
     fn draw_sources(&self) -> Result<(Upstreams, Vec<usize>)> {
@@ -117,29 +140,24 @@ impl ResultsRepairer {
         Ok((upstreams, indices))
     }
 
+    /// Returns the height of a block that takes the page above `max_bytes`.
     async fn fetch_page(
         &self,
         upstreams: &Upstreams,
         index: usize,
         heights: &mut BTreeSet<u64>,
-    ) -> Result<()> {
-        let (mut chunks, mut bytes) =
-            (upstreams.open_results_page(index, &Vec::from_iter(heights.clone())), Vec::new());
-        let read_page = async {
-            while let Some(chunk) = chunks.next().await {
-                bytes.extend_from_slice(&chunk?);
-                ensure!(bytes.len() <= MAX_FRAME_BYTES, "the page exceeds {MAX_FRAME_BYTES} bytes");
-            }
-            Ok(borsh::from_slice::<ResultsPage>(&bytes)?)
-        };
-        for (app_height, results) in timeout(PAGE_TIMEOUT, read_page).await?? {
+        max_bytes: usize,
+    ) -> Result<Option<u64>> {
+        let chunks = upstreams.open_results_page(index, &Vec::from_iter(heights.clone()));
+        let (blocks, large_height) = read_page(chunks, max_bytes).await?;
+        for (app_height, results) in blocks {
             ensure!(heights.contains(&app_height), "app_height {app_height} was not requested");
             let host = self.host.upgrade().context("the application has stopped")?;
             (host.get_application().restore_results(app_height, results))
                 .with_context(|| format!("at app_height {app_height}"))?;
             heights.remove(&app_height);
         }
-        Ok(())
+        Ok(large_height)
     }
 }
 
