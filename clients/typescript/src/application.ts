@@ -6,8 +6,20 @@ import type { Reader } from "./reader.js";
 import { checkExecution, checkResult, SUCCESS_CODE } from "./result.js";
 import type { ExecutionProof, Level, Query, QueryResponse, ResultProof } from "./types.js";
 
-/** The application chooses the size of a result's data and events, and of a query's value. */
-const MAX_APPLICATION_RESPONSE_BYTES = 1 << 20;
+/** The limit for all but hexadecimal digits, because other JSON takes many times its size to parse. */
+const MAX_STRUCTURE_BYTES = 1 << 20;
+/** The application chooses the size of a result's data, and of a query's value. This allows 32 MiB. */
+const MAX_APPLICATION_RESPONSE_BYTES = (64 << 20) + MAX_STRUCTURE_BYTES;
+
+function checkStructureSize(text: string): void {
+  const pattern = /[^0-9a-fA-F]/g;
+  let count = 0;
+  while (count <= MAX_STRUCTURE_BYTES && pattern.test(text)) count++;
+  check(
+    count <= MAX_STRUCTURE_BYTES,
+    `the response has over ${MAX_STRUCTURE_BYTES} bytes that are not hexadecimal`,
+  );
+}
 
 export class ApplicationReader {
   constructor(
@@ -30,7 +42,11 @@ export class ApplicationReader {
   }
 
   async fetchQueryResponse(query: Query): Promise<QueryResponse> {
-    const response = await this.#fetchJson<QueryResponse>("/v1/query", { body: JSON.stringify(query) });
+    const options = {
+      body: JSON.stringify(query),
+      ...(query.prove && { timeoutMs: this.reader.timing.provedQueryTimeoutMs }),
+    };
+    const response = await this.#fetchJson<QueryResponse>("/v1/query", options);
     encodeInteger("code", response?.code, 4);
     encodeInteger("app_height", response.app_height, 8);
     const { code, app_height, execution, proof_ops = [] } = response;
@@ -62,8 +78,10 @@ export class ApplicationReader {
     return { ...execution, finality };
   }
 
-  #fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
+  async #fetchJson<T>(path: string, options: FetchOptions = {}): Promise<T> {
     const limits = { maxBytes: MAX_APPLICATION_RESPONSE_BYTES, timeoutMs: this.reader.timing.waitTimeoutMs };
-    return this.endpoint.fetchJson(path, { ...options, ...limits, signal: this.signal });
+    const text = await this.endpoint.fetchText(path, { ...limits, ...options, signal: this.signal });
+    checkStructureSize(text);
+    return JSON.parse(text);
   }
 }

@@ -15,12 +15,17 @@ export function check(condition: unknown, message: string): asserts condition {
 }
 
 /** Accepts upper case and a `0x` prefix. */
-export function decodeHex(name: string, text: string, byteCount?: number): Uint8Array {
+/** Returns the digits without the prefix. */
+function checkHex(name: string, text: string): string {
   check(
     typeof text === "string" && /^(0x)?[0-9a-f]*$/i.test(text) && text.length % 2 === 0,
     `${name} is not hex`,
   );
-  const bytes = hexToBytes(text.replace(/^0x/i, ""));
+  return text.replace(/^0x/i, "");
+}
+
+export function decodeHex(name: string, text: string, byteCount?: number): Uint8Array {
+  const bytes = hexToBytes(checkHex(name, text));
   check(byteCount === undefined || bytes.length === byteCount, `${name} must have ${byteCount} bytes`);
   return bytes;
 }
@@ -85,7 +90,7 @@ export function normalizeHeader(header: Header): Header {
 }
 
 export function normalizeHex(name: string, text: string): string {
-  return bytesToHex(decodeHex(name, text));
+  return checkHex(name, text).toLowerCase();
 }
 
 export function normalizeAggregate({ signers, signature }: Aggregate): Aggregate {

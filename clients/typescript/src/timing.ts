@@ -50,6 +50,8 @@ export function computeTiming(genesis: Genesis, options: TimeoutOptions) {
     maxStreamLagMs: maxStreamLagMs + 8 * extraDelayMs,
     /** The wait for finality at one endpoint, as a value of the parameter `timeout_ms`. */
     waitTimeoutMs: Math.ceil(Math.min(waitTimeoutMs, 2 ** 31)),
+    /** A proved query has no retry, and waits for the block that certifies the state. */
+    provedQueryTimeoutMs: requestTimeoutMs + extraConnectMs + extraFinalityMs,
     /** The default timeout of an operation with retries. It allows for two failed proposers. */
     operationTimeoutMs: 15_000 + 3 * extraFinalityMs,
     /** Validators accept 120 s. The remainder is for clock differences. */

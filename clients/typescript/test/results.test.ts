@@ -234,3 +234,23 @@ test("the bridge looks up a block's results together, and none for a paid nonce"
   await bridge.waitForCheckpoint(3);
   assert.equal(new Set(validator.paths.filter((path) => path.includes("/results/"))).size, 128);
 });
+
+const queryResponse = { code: 0, log: "", key: "01", value: "02", app_height: 7 };
+
+test("only hexadecimal data may take a response above a mebibyte", async (context) => {
+  const handlers = [{ log: "x".repeat(2 << 20) }, { value: "ab".repeat(32 << 20) }].map((edit) =>
+    serveValue({ ...queryResponse, ...edit }),
+  );
+  const { client, errors } = await startEndpoints(context, handlers, {}, genesis);
+  assert.equal((await client.queryApplication({ path: "/", data: "" })).value.value.length, 64 << 20);
+  assert.match(errors.join(), /not hexadecimal/);
+});
+
+test("a proved query waits for a whole block interval", async (context) => {
+  const { genesis } = new MockChain([], { application, block_interval_ms: 8000 });
+  // A quarter of the interval has passed by then.
+  const handler: RequestListener = (request, response) =>
+    void setTimeout(serveJson({ ...queryResponse, code: 1 }), 2500, request, response);
+  const { client } = await startEndpoints(context, [handler], { requestTimeoutMs: 100 }, genesis);
+  assert.equal((await client.queryApplication({ path: "/", data: "", prove: true })).value.code, 1);
+});

@@ -25,7 +25,7 @@ use crate::{
 const CACHED_BLOCK_COUNT: usize = 8;
 /// The application chooses the size of its results. The most recently used block stays cached at any size.
 const MAX_CACHED_BYTES: usize = 256 << 20;
-/// Clients accept a proof of 1 MiB, and JSON escapes a byte as at most six.
+/// Clients accept 1 MiB beside the data, and JSON escapes a byte as at most six.
 const MAX_UNVERIFIED_BYTES: usize = 64 << 10;
 
 /// The block that certifies `app_height`.

@@ -14,12 +14,14 @@ use super::{
     Client, EndpointError, Error, Failure, Served,
     client::remove_unproved_parts,
     download::{AttemptKind, Delivery},
-    transport::fetch_large_json,
+    transport::fetch_large_body,
 };
 use crate::Height;
 
-/// The application chooses the size of a result's data and events, and of a query's value.
-const MAX_APPLICATION_RESPONSE_BYTES: usize = 1 << 20;
+/// The limit for all but hexadecimal digits, because other JSON takes many times its size to parse.
+const MAX_STRUCTURE_BYTES: usize = 1 << 20;
+/// The application chooses the size of a result's data, and of a query's value. This allows 32 MiB.
+const MAX_APPLICATION_RESPONSE_BYTES: usize = (64 << 20) + MAX_STRUCTURE_BYTES;
 
 impl Client {
     /// Returns the proof that the transaction has executed with code 0, certified by a block of `level` or higher.
@@ -142,13 +144,14 @@ impl Client {
         &self,
         request: RequestBuilder,
     ) -> Result<T, Failure> {
-        fetch_large_json(
-            request,
-            self.get_wait_timeout(),
-            MAX_APPLICATION_RESPONSE_BYTES,
-            &AtomicUsize::new(0),
-        )
-        .await
+        let (timeout, total_bytes) = (self.get_wait_timeout(), AtomicUsize::new(0));
+        let body = fetch_large_body(request, timeout, MAX_APPLICATION_RESPONSE_BYTES, &total_bytes).await?;
+        if body.iter().filter(|byte| !byte.is_ascii_hexdigit()).count() > MAX_STRUCTURE_BYTES {
+            return Err(Failure::Invalid(format!(
+                "the body has over {MAX_STRUCTURE_BYTES} bytes that are not hexadecimal"
+            )));
+        }
+        serde_json::from_slice(&body).map_err(Failure::from_invalid)
     }
 
     pub(super) async fn check_execution(

@@ -129,3 +129,12 @@ async fn a_proved_query_has_the_verified_execution_of_its_height() {
         assert_invalid(client.query_application(&query).await, expected);
     }
 }
+
+#[tokio::test]
+async fn only_hexadecimal_data_may_take_a_response_above_a_mebibyte() {
+    let behavior = tamper_with(|_, value| value["value"] = json!("ab".repeat(2 << 20)));
+    let (client, [endpoint]) = start_endpoints(&build_application_chain(), [behavior], get_options());
+    assert_eq!(client.query_application(&Query::default()).await.unwrap().value.value.len(), 2 << 20);
+    endpoint.set_behavior(tamper_with(|_, value| value["log"] = json!("x".repeat(2 << 20))));
+    assert_invalid(client.query_application(&Query::default()).await, "not hexadecimal");
+}
