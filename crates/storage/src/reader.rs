@@ -314,6 +314,11 @@ impl Reader {
         (block.block.header.get_height() == height).then_some(block)
     }
 
+    /// Whether the disk still has an intact copy of the pruned block at `height`. It reads that block.
+    pub fn has_pruned_block(&self, height: Height) -> bool {
+        self.read_pruned_block(height).is_some()
+    }
+
     /// As [`Self::read_final_encoded`], for a pruned height whose segments still exist.
     pub(crate) fn read_pruned_block(&self, height: Height) -> Option<Vec<u8>> {
         let recent = self.0.catalog.lock().recent.get(&height).copied();

@@ -19,7 +19,7 @@ impl Endpoints {
         let endpoint = &self.list[endpoint_index];
         fetch_large_json(
             endpoint.get("/v1/snapshots"),
-            self.get_request_timeout(),
+            PROGRESS_TIMEOUT,
             MAX_BODY_BYTES,
             &AtomicUsize::new(0),
         )

@@ -131,3 +131,15 @@ async fn ranges_leave_an_endpoint_that_is_slower_than_the_chain() {
     client.get_blocks(1, 1, Level::Full).await.unwrap();
     assert_eq!(client.get_blocks(1, 1, Level::Full).await.unwrap().endpoint_index, 1);
 }
+
+#[tokio::test]
+async fn a_list_of_snapshots_outlasts_the_request_timeout() {
+    let options = Options { request_timeout: crate::SHORT_TIMEOUT, ..get_options() };
+    let (client, _endpoints) = crate::start_endpoints(
+        &tiercert_client::testing::build_chain(1),
+        [Behavior::Delayed(3 * crate::SHORT_TIMEOUT)],
+        options,
+    );
+    // The mock has no such route.
+    assert_eq!(client.get_endpoints().list_snapshots(0).await.unwrap_err().get_code(), Some("not_found"));
+}

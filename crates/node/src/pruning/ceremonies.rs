@@ -4,6 +4,7 @@
 //! share from that ceremony and its vote key.
 
 use std::{
+    cell::Cell,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -32,6 +33,8 @@ pub struct CeremonyKeeper {
     ledger: Option<Arc<Ledger>>,
     /// The log's epoch at the last complete check of the copies, the epoch that dealt its shares, and the time.
     checked: Option<(Epoch, Option<Epoch>, Instant)>,
+    /// The source that has supplied the latest file.
+    preferred_index: Cell<usize>,
 }
 
 impl CeremonyKeeper {
@@ -41,7 +44,7 @@ impl CeremonyKeeper {
         files: Arc<CeremonyFiles>,
         ledger: Option<Arc<Ledger>>,
     ) -> Self {
-        Self { reader, genesis, files, ledger, checked: None }
+        Self { reader, genesis, files, ledger, checked: None, preferred_index: Cell::new(0) }
     }
 
     /// Returns `sources`, for a file that the node lacks. Store votes pause from now on, until a check is complete.
@@ -56,7 +59,7 @@ impl CeremonyKeeper {
         fetch: impl AsyncFn(&Endpoints, usize) -> Result<T>,
     ) -> Result<T> {
         let sources = self.report_loss(sources)?;
-        fetch_from_any(sources, async |index| fetch(sources, index).await).await
+        fetch_from_any(sources, &self.preferred_index, async |index| fetch(sources, index).await).await
     }
 
     /// Returns the height from which the `ceremony` thread needs the log. The earlier blocks that it needs are copied.

@@ -13,16 +13,22 @@ use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Height};
 
 use super::{
-    archives::{ArchiveHeights, NO_HEIGHTS, find_archived_height},
+    archives::{ACCEPT_NO_LOSS, ArchiveHeights, NO_HEIGHTS, find_archived_height},
     checkpoints::{fetch_agreed_checkpoint, merge_checkpoints},
 };
 use crate::ceremony::{CeremonyFiles, read_epoch};
 
 /// It is empty. From its creation on, only the rules widen the gap.
+///
+/// No node creates it beside an empty log, so there it is an operator's confirmation that blocks are lost.
 const FILE_NAME: &str = "gap.confirmed";
 
 pub fn is_gap_confirmed(directory: &Path, reader: &Reader) -> bool {
-    reader.get_earliest_height() == Height(1) || directory.join(FILE_NAME).exists()
+    reader.get_earliest_height() == Height(1) || has_gap_confirmation(directory)
+}
+
+pub fn has_gap_confirmation(directory: &Path) -> bool {
+    directory.join(FILE_NAME).exists()
 }
 
 pub fn record_confirmed_gap(directory: &Path) -> Result<()> {
@@ -41,7 +47,8 @@ pub fn forget_confirmed_gap(directory: &Path) -> Result<()> {
 
 /// Returns the first height that `archives` lack.
 pub async fn find_unarchived_height(archives: Option<&Endpoints>, genesis: &Genesis) -> Result<Height> {
-    let archived_height = find_archived_height(archives, &genesis.chain_id, NO_HEIGHTS).await?;
+    let archived_height =
+        find_archived_height(archives, &genesis.chain_id, NO_HEIGHTS, ACCEPT_NO_LOSS).await?;
     Ok(archived_height.min(Height::MAX - 1) + 1)
 }
 
@@ -59,7 +66,8 @@ pub async fn confirm_gap(
         return Ok(true);
     }
     let check = async {
-        let archive_heights = ArchiveHeights::fetch(archives, &genesis.chain_id, NO_HEIGHTS).await?;
+        let archive_heights =
+            ArchiveHeights::fetch(archives, &genesis.chain_id, NO_HEIGHTS, ACCEPT_NO_LOSS).await?;
         let unarchived_height = archive_heights.get_answered_height()?.min(earliest_height) + 1;
         ensure!(
             unarchived_height >= earliest_height,

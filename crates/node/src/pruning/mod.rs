@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use self::{
-    archives::{NO_HEIGHTS, find_archived_height},
+    archives::{NO_HEIGHTS, find_archived_height, is_deleted},
     ceremonies::CeremonyKeeper,
     gap::{confirm_gap, record_confirmed_gap},
     rules::{Limit, Rules},
@@ -135,7 +135,8 @@ async fn delete_or_restore_blocks(
     }
     let segment = segments.find_pruned_segment()?;
     let heights = segment.as_ref().map_or(NO_HEIGHTS, |segment| segment.heights.clone());
-    let archived_height = find_archived_height(archives, &genesis.chain_id, heights).await?;
+    let is_lost = |height| is_deleted(reader, height);
+    let archived_height = find_archived_height(archives, &genesis.chain_id, heights, &is_lost).await?;
     if archived_height < pruned_height {
         segments.restore_heights(archived_height + 1, MAX_RESTORED_BYTES);
         return Ok(());
@@ -160,6 +161,7 @@ impl Pruner {
             }
             // A full disk must not stop the pruning. Without the file, the next start asks the archives again.
             if self.is_gap_confirmed
+                && reader.get_tip_height() > Height::ZERO
                 && let Err(error) = record_confirmed_gap(&files.config.data_dir)
             {
                 tracing::debug!("the next step repeats this: {error:#}");
@@ -185,6 +187,7 @@ impl Pruner {
             retain_blocks,
             saved_height,
             first_copied_height: earliest_height,
+            is_lost: &|height| is_deleted(reader, height),
         }
         .find_first_retained_height(
             earliest_height..=earliest_height + MAX_STEP_HEIGHTS,

@@ -12,7 +12,7 @@ use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Height, Slot};
 
 use super::{
-    archives::{NO_HEIGHTS, find_archived_height},
+    archives::{LossFilter, NO_HEIGHTS, find_archived_height},
     index_horizon::limit_to_index_horizon,
 };
 
@@ -37,6 +37,7 @@ pub struct Rules<'a> {
     /// From this height on, the blocks that the node deletes or skips have copies outside the archives, which may be the
     /// only intact ones.
     pub first_copied_height: Height,
+    pub is_lost: LossFilter<'a>,
 }
 
 impl Rules<'_> {
@@ -102,7 +103,7 @@ impl Rules<'_> {
         }
         let deleted_heights =
             if max_height > min_height { self.first_copied_height..=max_height - 1 } else { NO_HEIGHTS };
-        Ok(find_archived_height(self.archives, &self.genesis.chain_id, deleted_heights)
+        Ok(find_archived_height(self.archives, &self.genesis.chain_id, deleted_heights, self.is_lost)
             .await?
             .min(Height::MAX - 1)
             + 1)

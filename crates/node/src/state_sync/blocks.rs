@@ -1,6 +1,6 @@
 //! Copies verified epochs and blocks into a log.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use tiercert_client::Endpoints;
@@ -57,7 +57,8 @@ impl<'a> BlockCopier<'a> {
                 }
             }
         };
-        let (tip, starts) = fetch_from_any(endpoints, fetch).await.context("cannot verify the epochs")?;
+        let (tip, starts) =
+            fetch_from_any(endpoints, &Cell::new(0), fetch).await.context("cannot verify the epochs")?;
         Ok(Self { genesis, endpoints, writer, reader, tip, starts })
     }
 

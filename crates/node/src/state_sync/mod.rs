@@ -26,7 +26,10 @@ use crate::{
         archives::connect_archives,
         ceremonies::CeremonyKeeper,
         checkpoints::fetch_agreed_checkpoint,
-        gap::{find_unarchived_height, forget_confirmed_gap, is_gap_confirmed, record_confirmed_gap},
+        gap::{
+            find_unarchived_height, forget_confirmed_gap, has_gap_confirmation, is_gap_confirmed,
+            record_confirmed_gap,
+        },
         rules::{Limit, Rules, SLACK_DIVISOR},
     },
     store::{Store, open_store},
@@ -115,6 +118,7 @@ async fn run_sync(
     };
     let describe_limit = |limit, first_height| describe_limit(limit, first_height, checkpoint_error.as_ref());
 
+    let accepts_loss = has_gap_confirmation(&config.data_dir);
     // An earlier run may have skipped blocks against the rules, and stored a false checkpoint.
     if needs_confirmation && !is_gap_confirmed(&config.data_dir, &reader) {
         let (height, kind, cause) = match find_unarchived_height(archives, &genesis).await {
@@ -129,7 +133,7 @@ async fn run_sync(
         }
         files.write_checkpoint(&checkpoint)?;
     }
-    if needs_confirmation {
+    if needs_confirmation && reader.get_tip_height() > Height::ZERO {
         record_confirmed_gap(&config.data_dir)?;
     }
 
@@ -158,12 +162,13 @@ async fn run_sync(
         retain_blocks: info.retain_blocks,
         saved_height,
         first_copied_height,
+        is_lost: &|height| accepts_loss && height < first_copied_height && !reader.has_pruned_block(height),
     };
     if rules.is_exempt_from_archives() {
         forget_confirmed_gap(&config.data_dir)?;
         let lowest_height = Height(statuses.iter().map(|status| status.earliest_height).min().unwrap_or(1));
         rules.retain_blocks =
-            info.retain_blocks.map(|count| limit_to_offered(count, lowest_height, saved_height));
+            Some(limit_to_offered(info.retain_blocks.unwrap_or(u64::MAX), lowest_height, saved_height));
     }
     let fetch_slot = async |height: Height| {
         anyhow::Ok(client.get_finality(height.0, Level::Full).await?.value.header.slot)
@@ -186,6 +191,9 @@ async fn run_sync(
                 fetch_slot(first_height).await? + TransactionIndex::get_slot_count(&genesis) <= tip.slot,
                 "the endpoints have pruned blocks below height {first_height} whose transactions may not have expired"
             );
+            if needs_confirmation {
+                record_confirmed_gap(&config.data_dir)?;
+            }
         }
         if first_height > next_height.max(epoch_first_height) {
             files.write_checkpoint(&checkpoint)?;
@@ -206,7 +214,7 @@ async fn run_sync(
     })
 }
 
-/// Lowers `block_count` if the endpoints have pruned some of those blocks, as for a while after `retain_blocks` is raised.
+/// Lowers `block_count` if the endpoints have pruned some of those blocks, as for a while after `retain_blocks` is raised or removed.
 fn limit_to_offered(block_count: u64, lowest_height: Height, saved_height: Height) -> u64 {
     let offered_count = (saved_height.0 + 1).saturating_sub(lowest_height.0);
     if lowest_height > Height(1) && offered_count < block_count {
@@ -220,7 +228,11 @@ fn limit_to_offered(block_count: u64, lowest_height: Height, saved_height: Heigh
 fn describe_limit(limit: Limit, first_height: Height, checkpoint_error: Option<&anyhow::Error>) -> String {
     let cause = match (limit.cause, limit.kind, checkpoint_error) {
         (Some(cause), ..) => format!("{cause:#}"),
-        (_, PruningLimit::Archives, _) => "the archives lack them".into(),
+        (_, PruningLimit::Archives, _) => {
+            "the archives lack them. If no node or backup has the first of them, \
+            create the empty file `gap.confirmed` in the data directory, and name a validator that prunes"
+                .into()
+        }
         (_, PruningLimit::Application, _) => "the application's snapshots need them".into(),
         (_, PruningLimit::Ceremony, Some(error)) => {
             format!("there is no checkpoint of their epoch: {error:#}")

@@ -13,7 +13,7 @@ const MAX_SNAPSHOTS_PER_ENDPOINT: usize = 10;
 /// The time for one chunk in each round. So a slow endpoint is used only after the others have failed.
 const CHUNK_TIMEOUTS: [Duration; 3] = [Duration::from_secs(3), Duration::from_secs(12), Duration::MAX];
 const MAX_LIST_TIMEOUT: Duration = Duration::from_secs(40);
-/// A refused request for a chunk is repeated at this interval, for this long.
+/// A refused request for a chunk, or for the only lists, is repeated at this interval, for this long.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_PERIOD: Duration = Duration::from_secs(20);
 
@@ -30,7 +30,8 @@ pub struct ApplicationState {
 pub async fn restore_application(options: &Options, client: &Client) -> Result<Option<ApplicationState>> {
     let mut restorer = Restorer::connect(options).await?;
     let (app_height, app_hash) = restorer.get_state().await?;
-    if app_height > 0 {
+    // An application that has executed no block reports 0, or `initial_height` less one.
+    if app_height >= options.genesis.get_initial_height() {
         let advice = "Delete the application's state to restore a snapshot";
         let execution = (client.get_execution(app_height, Level::Saved).await).with_context(|| {
             format!("the application is at app_height {app_height}, which no endpoint proves. {advice}")
@@ -54,8 +55,7 @@ pub async fn restore_application(options: &Options, client: &Client) -> Result<O
     let (endpoints, mut rejected, mut last_failure) = (client.get_endpoints(), Vec::new(), None);
     for chunk_timeout in CHUNK_TIMEOUTS {
         // The endpoints replace their snapshots meanwhile.
-        let (candidates, mut failed_indices) =
-            list_candidates(endpoints, chunk_timeout.min(MAX_LIST_TIMEOUT)).await;
+        let (candidates, mut failed_indices) = wait_for_candidates(endpoints, chunk_timeout).await;
         let mut lacks_proof = false;
         for candidate @ (snapshot, index) in &candidates {
             if failed_indices.contains(index) || rejected.contains(candidate) {
@@ -131,6 +131,23 @@ async fn fetch_chunk(
             }
             result => return result,
         }
+    }
+}
+
+/// As [`list_candidates`]. After the last round every block is copied, so that one waits for an endpoint that answers.
+async fn wait_for_candidates(
+    endpoints: &Endpoints,
+    chunk_timeout: Duration,
+) -> (Vec<Candidate>, BTreeSet<usize>) {
+    let is_last_round = Some(&chunk_timeout) == CHUNK_TIMEOUTS.last();
+    let deadline = Instant::now() + if is_last_round { RETRY_PERIOD } else { Duration::ZERO };
+    loop {
+        let (candidates, failed_indices) =
+            list_candidates(endpoints, chunk_timeout.min(MAX_LIST_TIMEOUT)).await;
+        if failed_indices.len() < endpoints.get_count() || Instant::now() >= deadline {
+            return (candidates, failed_indices);
+        }
+        sleep(4 * RETRY_INTERVAL).await;
     }
 }
 

@@ -63,6 +63,13 @@ fn no_single_endpoint_keeps_the_application_from_a_snapshot_or_leaves_it_a_part_
     });
     chain.assert_snapshot_is_restored(&[&limited], &command);
 
+    // No round's first request for the list succeeds.
+    let request_count = AtomicUsize::new(0);
+    let limited = serve_answers(url.clone(), move |path, _| {
+        if path == "/v1/snapshots" && request_count.fetch_add(1, Relaxed) < 3 { 429 } else { 200 }
+    });
+    chain.assert_snapshot_is_restored(&[&limited], &command);
+
     let frozen =
         serve_false_answers(url.clone(), "/v1/snapshots/", |_| thread::sleep(Duration::from_secs(3600)));
     chain.assert_snapshot_is_restored(&[&frozen, &url], &command);
@@ -100,7 +107,7 @@ fn copy_leaves_an_endpoint_that_stalls() {
 }
 
 #[test]
-fn follower_starts_from_a_validator_after_the_retention_is_raised() {
+fn follower_starts_from_a_validator_after_the_retention_is_raised_or_removed() {
     let mut chain = Chain::new();
     chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", None);
     chain.change_members(&VALIDATORS, "");
@@ -108,9 +115,12 @@ fn follower_starts_from_a_validator_after_the_retention_is_raised() {
     chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
     chain.wait_for_members();
     chain.wait_for_earliest_height(0, 2);
-    chain.change_members(&VALIDATORS, "--set retain_blocks=1000000");
-    let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height;
-    wait_for_status(&chain.get_url(0), |status| status.saved_height > height);
-    chain.initialize_node(FOLLOWER, &format!("--upstream {}", chain.get_url(0)));
-    assert!(chain.sync_state(FOLLOWER, 0)["earliest_height"].as_u64() > Some(1));
+    for retention in ["1000000", "all"] {
+        chain.change_members(&VALIDATORS, &format!("--set retain_blocks={retention}"));
+        let height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height;
+        wait_for_status(&chain.get_url(0), |status| status.saved_height > height);
+        chain.run_program(&format!("rm -rf node-{FOLLOWER}"));
+        chain.initialize_node(FOLLOWER, &format!("--upstream {}", chain.get_url(0)));
+        assert!(chain.sync_state(FOLLOWER, 0)["earliest_height"].as_u64() > Some(1), "{retention}");
+    }
 }

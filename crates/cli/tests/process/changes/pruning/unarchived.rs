@@ -11,6 +11,7 @@ use crate::changes::list_files;
 use crate::support::{fetch_json, send_request, wait_for, wait_for_status};
 
 const FOLLOWER: usize = 5;
+const PAYLOAD: &[u8] = b"a payment that only the archive will keep";
 const OPTIONS: &str = "--block-interval-ms 50 --retain-blocks 5";
 
 impl Chain {
@@ -142,12 +143,19 @@ fn false_checkpoint_is_not_stored_and_a_stored_one_costs_no_share() {
 
 /// Returns a chain whose validators have not pruned, and a height that is damaged in its running archive, unnoticed.
 fn damage_archive() -> (Chain, u64) {
-    let (mut chain, payload) = (Chain::new(), b"a payment that only the archive will keep");
+    let (chain, height) = archive_payment();
+    damage_payment(&chain);
+    (chain, height)
+}
+
+/// Returns a chain in epoch 1, and the height of `PAYLOAD` in epoch 0.
+fn archive_payment() -> (Chain, u64) {
+    let mut chain = Chain::new();
     chain.start_in_past(OPTIONS, None);
     // The scrub of the archive's start ends meanwhile.
     wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > 100);
     let payment =
-        json!({"payload": const_hex::encode(payload), "expires_at_ms": get_lagging_time_ms() + 60_000});
+        json!({"payload": const_hex::encode(PAYLOAD), "expires_at_ms": get_lagging_time_ms() + 60_000});
     let url = format!("{}/v1/transactions?wait=saved", chain.get_url(0));
     let proof =
         wait_for("a proof", || Some(send_request(&url, Some(&payment))).filter(|(code, _)| *code == 200)).1;
@@ -155,14 +163,59 @@ fn damage_archive() -> (Chain, u64) {
     // The first block of an epoch needs no checkpoint, so the blocks before it can be pruned at once.
     chain.change_members(&VALIDATORS, "");
     wait_for_status(&chain.get_url(ARCHIVE), |status| status.epoch == 1);
+    (chain, height)
+}
+
+fn damage_payment(chain: &Chain) {
     for entry in fs::read_dir(chain.get_path(ARCHIVE, "data")).unwrap() {
         let path = entry.unwrap().path();
         let bytes = fs::read(&path).unwrap_or_default();
-        for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(payload)) {
+        for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(PAYLOAD)) {
             fs::File::options().write(true).open(&path).unwrap().write_all_at(b"b", offset as u64).unwrap();
         }
     }
-    (chain, height)
+}
+
+#[test]
+fn block_that_no_node_has_stops_no_pruning_and_no_confirmed_restore() {
+    let (mut chain, height) = archive_payment();
+    VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
+    let (nodes, half_fault) = ([0, 1, 2, 3, ARCHIVE], CLOCK_FAULT.replace("600", "300"));
+    nodes.iter().for_each(|&node| {
+        chain.edit_file(node, "config.toml", |text| text.replace(CLOCK_FAULT, &half_fault))
+    });
+    chain.correct_clocks(&nodes);
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, height + 1));
+    // After two more epochs, and so segments, the first segment is due for deletion.
+    (0..2).for_each(|_| chain.change_members(&VALIDATORS, ""));
+    for node in VALIDATORS {
+        wait_for("the deletion", || (!chain.get_path(node, "data/0000000001.log").exists()).then_some(()));
+    }
+    damage_payment(&chain);
+    // A read finds it, as the scrub would.
+    let wait_for_damage = |chain: &Chain| {
+        wait_for("the damage", || {
+            fetch_bytes(&format!("{}/v1/blocks/{height}", chain.get_url(ARCHIVE)));
+            (wait_for_status(&chain.get_url(ARCHIVE), |_| true).archived_height == height - 1).then_some(())
+        })
+    };
+    wait_for_damage(&chain);
+    let next_height = wait_for_status(&chain.get_url(0), |_| true).preliminary_height;
+    chain.change_members(&VALIDATORS, "");
+    nodes.iter().for_each(|&node| chain.edit_file(node, "config.toml", |text| text.replace(&half_fault, "")));
+    chain.correct_clocks(&nodes);
+    wait_for_damage(&chain);
+    VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, next_height));
+
+    chain.erase_data(3);
+    let command = format!("sync-state --config node-3/config.toml --endpoint {}", chain.get_url(0));
+    for _ in 0..2 {
+        chain.workspace.spawn(&command).assert_exit(1, "create the empty file `gap.confirmed`");
+    }
+    fs::write(chain.get_path(3, "data/gap.confirmed"), "").unwrap();
+    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() > Some(height));
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_metric(3, "tiercert_damaged_files", 0.0);
 }
 
 #[test]
