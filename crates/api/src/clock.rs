@@ -1,10 +1,10 @@
-//! The local clock, the chain's time, and the durations that depend on the genesis.
+//! The local clock, the chain's time, and the durations that depend on the epoch's parameters.
 //!
 //! The protocol reports a wrong clock only once it has seen the evidence. The chain's time covers the interval
 //! before that, so that no rejection rests on the local clock alone. See `journal/negative-answers.md`.
 
 use std::{
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -40,22 +40,34 @@ impl ChainTime {
 
 pub(crate) struct Clock {
     offset_us: AtomicI64,
-    /// The time within which a block that is in progress becomes final: 3 s by default.
-    pub expiry_grace_period: Duration,
-    /// The time within which a new transaction becomes final: 10 s by default.
-    pub inclusion_timeout_ms: u64,
+    block_interval_ms: u64,
+    /// That of the latest epoch.
+    max_delay_ms: AtomicU64,
 }
 
 impl Clock {
     pub fn new(genesis: &Genesis) -> Self {
-        let grace_period_ms =
-            MIN_EXPIRY_GRACE_PERIOD_MS.max(GRACE_PERIOD_DELAY_COUNT * genesis.parameters.max_delay_ms);
         Self {
             offset_us: AtomicI64::new(0),
-            expiry_grace_period: Duration::from_millis(grace_period_ms),
-            inclusion_timeout_ms: MIN_INCLUSION_TIMEOUT_MS
-                .max(2 * genesis.block_interval_ms + grace_period_ms),
+            block_interval_ms: genesis.block_interval_ms,
+            max_delay_ms: genesis.parameters.max_delay_ms.into(),
         }
+    }
+
+    pub fn set_max_delay_ms(&self, max_delay_ms: u64) {
+        self.max_delay_ms.store(max_delay_ms, Relaxed);
+    }
+
+    /// The time within which a block that is in progress becomes final: 3 s by default.
+    pub fn get_expiry_grace_period(&self) -> Duration {
+        let period_ms = GRACE_PERIOD_DELAY_COUNT * self.max_delay_ms.load(Relaxed);
+        Duration::from_millis(MIN_EXPIRY_GRACE_PERIOD_MS.max(period_ms))
+    }
+
+    /// The time within which a new transaction becomes final: 10 s by default.
+    pub fn get_inclusion_timeout_ms(&self) -> u64 {
+        let grace_period_ms = self.get_expiry_grace_period().as_millis() as u64;
+        MIN_INCLUSION_TIMEOUT_MS.max(2 * self.block_interval_ms + grace_period_ms)
     }
 
     pub fn set_offset_us(&self, offset_us: i64) {
@@ -70,7 +82,8 @@ impl Clock {
     /// Whether the difference of the local clock from `chain_time` can be the latency of the latest block.
     pub fn is_plausible(&self, chain_time: Option<ChainTime>) -> bool {
         chain_time.map(ChainTime::get_time_ms).is_none_or(|chain_ms| {
-            (chain_ms.saturating_sub(MAX_CLOCK_LAG_MS)..=chain_ms.saturating_add(self.inclusion_timeout_ms))
+            (chain_ms.saturating_sub(MAX_CLOCK_LAG_MS)
+                ..=chain_ms.saturating_add(self.get_inclusion_timeout_ms()))
                 .contains(&self.get_time_ms())
         })
     }
@@ -145,7 +158,26 @@ mod tests {
         ] {
             (genesis.block_interval_ms, genesis.parameters.max_delay_ms) = (block_interval_ms, max_delay_ms);
             let clock = Clock::new(&genesis);
-            assert_eq!((clock.expiry_grace_period.as_millis(), clock.inclusion_timeout_ms), expected_ms);
+            assert_eq!(
+                (clock.get_expiry_grace_period().as_millis(), clock.get_inclusion_timeout_ms()),
+                expected_ms
+            );
         }
+    }
+
+    #[test]
+    fn the_timeouts_follow_the_delay_of_the_latest_epoch() {
+        let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+        let index = tiercert_types::ValidatorIndex(0);
+        let (_writer, reader, _) =
+            tiercert_storage::open(directory.path(), chain.genesis.chain_id, index).unwrap();
+        let ledger = crate::Ledger::new(chain.genesis.clone(), index, reader, Default::default(), None);
+        let next = chain.create_successor(4);
+        let mut info = next.get_epoch_info();
+        std::sync::Arc::make_mut(&mut info).parameters.max_delay_ms = 1000;
+        ledger.publish_epoch(
+            tiercert_types::EpochStart::new(info, &chain.build_last_block(None, 1, &[], &next)).into(),
+        );
+        assert_eq!(ledger.clock.get_inclusion_timeout_ms(), 21_000);
     }
 }

@@ -41,7 +41,7 @@ impl Latencies {
         let (mut last, time_ms, instant) = (self.last_reading.lock(), clock.get_time_ms(), Instant::now());
         let expected_ms = last.time_ms + (instant - last.instant).as_millis() as u64;
         if time_ms.abs_diff(expected_ms) > MAX_CLOCK_LAG_MS {
-            last.trusted_from = instant + Duration::from_millis(clock.inclusion_timeout_ms);
+            last.trusted_from = instant + Duration::from_millis(clock.get_inclusion_timeout_ms());
         }
         (last.time_ms, last.instant) = (time_ms, instant);
         if instant >= last.trusted_from {

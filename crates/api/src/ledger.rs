@@ -341,6 +341,7 @@ impl Ledger {
         chain.validator_index = validator_index;
         chain.epoch_starts.retain(|start| start.info.epoch > stored_epoch);
         chain.epoch_info = start.info.clone();
+        self.clock.set_max_delay_ms(start.info.parameters.max_delay_ms);
         chain.epoch_starts.push(start);
         drop(chain);
         // The next block may need the votes of joiners, which wait for this start on their replication streams.

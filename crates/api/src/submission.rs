@@ -181,7 +181,7 @@ pub(crate) async fn confirm_inclusions(
     client: ClientId,
     deadline: Instant,
 ) {
-    let late_deadline = deadline.min(Instant::now() + api.ledger.clock.expiry_grace_period);
+    let late_deadline = deadline.min(Instant::now() + api.ledger.clock.get_expiry_grace_period());
     search_evicted(api, candidates, client, deadline).await;
     let wait = timeout_at(late_deadline, wait_for_late(api, candidates, client)).await;
     if let Err(error) = wait.unwrap_or_else(|_| Err(build_inclusion_timeout())) {

@@ -168,7 +168,7 @@ pub(super) async fn query_application(
         }
     };
     let request = RequestQuery { data: query.data.into(), path: query.path, height, prove: query.prove };
-    let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
+    let timeout_ms = api.ledger.clock.get_inclusion_timeout_ms().min(api.limits.max_wait_timeout_ms);
     let _slot = api.open_waits.lease_amount(client, 1)?;
     let response = timeout(Duration::from_millis(timeout_ms), host.application.send_query(client, request))
         .await

@@ -204,7 +204,7 @@ pub(super) async fn submit_batch(
         repeatable_ids.extend(indices.map(|(index, _)| index).zip(ids.iter().copied()));
     }
     let (mut candidates, submissions) = find_candidates(&api, transactions, ids, is_strict_batch(&via));
-    let timeout_ms = api.ledger.clock.inclusion_timeout_ms.min(api.limits.max_wait_timeout_ms);
+    let timeout_ms = api.ledger.clock.get_inclusion_timeout_ms().min(api.limits.max_wait_timeout_ms);
     let (deadline, mut submitted_length) = (Instant::now() + Duration::from_millis(timeout_ms), 0);
     if !submissions.is_empty() {
         let _lease = charge_errors(&api, client, &mut candidates);

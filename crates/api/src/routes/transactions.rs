@@ -86,8 +86,9 @@ impl<'a> Wait<'a> {
         expires_at_ms: Option<u64>,
         timeout_ms: Option<u64>,
     ) -> Self {
-        let timeout_ms =
-            timeout_ms.unwrap_or(api.ledger.clock.inclusion_timeout_ms).min(api.limits.max_wait_timeout_ms);
+        let timeout_ms = timeout_ms
+            .unwrap_or(api.ledger.clock.get_inclusion_timeout_ms())
+            .min(api.limits.max_wait_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
         Self { api, client, id, expires_at_ms, timeout_ms, deadline, slot: None }
     }
