@@ -186,10 +186,18 @@ fn block_that_no_node_has_stops_no_pruning_and_no_confirmed_restore() {
     });
     chain.correct_clocks(&nodes);
     VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, height + 1));
-    // After two more epochs, and so segments, the first segment is due for deletion.
-    (0..2).for_each(|_| chain.change_members(&VALIDATORS, ""));
-    for node in VALIDATORS {
-        wait_for("the deletion", || (!chain.get_path(node, "data/0000000001.log").exists()).then_some(()));
+    let has_copy = |chain: &Chain, node| {
+        fs::read_dir(chain.get_path(node, "data")).unwrap().flatten().any(|entry| {
+            fs::read(entry.path()).unwrap_or_default().windows(PAYLOAD.len()).any(|bytes| bytes == PAYLOAD)
+        })
+    };
+    // Each epoch starts a segment, and the deletion waits for two of those.
+    for change_count in 0.. {
+        if !VALIDATORS.into_iter().any(|node| has_copy(&chain, node)) {
+            break;
+        }
+        assert!(change_count < 20, "a validator keeps the block's segment");
+        chain.change_members(&VALIDATORS, "");
     }
     damage_payment(&chain);
     // A read finds it, as the scrub would.
