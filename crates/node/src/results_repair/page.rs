@@ -50,7 +50,7 @@ mod tests {
 
     fn build_page() -> ResultsPage {
         let build_results =
-            |byte_count| vec![TransactionResult { data: vec![1; byte_count].into(), ..Default::default() }];
+            |byte_count| vec![TransactionResult { data: vec![1; byte_count], ..Default::default() }];
         vec![(3, build_results(10)), (4, build_results(8 << 20))]
     }
 
