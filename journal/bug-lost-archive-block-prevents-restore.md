@@ -7,9 +7,10 @@
 **Fix.** A node passes over that damage if it has no copy of the block, not even a pruned one, and the archive has read every block that it is about to delete. So no deletion removes a last copy.
 `sync-state` also needs `gap.confirmed`, and that no named validator has the block: it cannot see the other nodes, and a series of restores could otherwise erase the last copy. No node creates that file beside an empty log any more, so there it is the operator's statement.
 
-| Rejected on paper | Why |
+| Rejected | Why |
 |---|---|
 | A list of lost heights on the archive | A wrong entry would let validators delete the last copy, and disks fill until an operator acts |
+| Create the file just before the skip (built) | A run that failed at the lost block left it, so its repetition passed. The test found that |
 | No confirmation for `sync-state` | See above |
 
 **Test.** `block_that_no_node_has_stops_no_pruning_and_no_confirmed_restore`.

@@ -85,7 +85,7 @@ impl<'a> BlockCopier<'a> {
         Ok(self.writer.lower_earliest_height(first_height)?)
     }
 
-    async fn copy_heights(&mut self, mut next_height: Height, last_height: Height) -> Result<()> {
+    pub async fn copy_heights(&mut self, mut next_height: Height, last_height: Height) -> Result<()> {
         let (endpoint_count, mut failures) = (self.endpoints.get_count(), Vec::new());
         let (mut index, mut rate_period) = (0, FIRST_RATE_PERIOD);
         while next_height <= last_height {

@@ -191,12 +191,14 @@ async fn run_sync(
                 fetch_slot(first_height).await? + TransactionIndex::get_slot_count(&genesis) <= tip.slot,
                 "the endpoints have pruned blocks below height {first_height} whose transactions may not have expired"
             );
-            if needs_confirmation {
-                record_confirmed_gap(&config.data_dir)?;
-            }
         }
         if first_height > next_height.max(epoch_first_height) {
             files.write_checkpoint(&checkpoint)?;
+        }
+        // Beside an empty log, the file would make a repetition accept a loss.
+        if needs_confirmation && first_height > next_height {
+            copier.copy_heights(first_height, first_height).await?;
+            record_confirmed_gap(&config.data_dir)?;
         }
         copier.copy_blocks(first_height).await
     };
