@@ -57,4 +57,5 @@ pub use ledger::Ledger;
 pub use retention::{CeremonyStore, PruningLimit};
 pub use server::serve;
 pub use steady_clock::SteadyInstant;
+pub use threads::build_runtime;
 pub use tiercert_types::{Limits, Outcome, Submission};

@@ -208,7 +208,9 @@ impl Server {
         let task = async move {
             let (_placement, Ok(socket)) = (placement, socket.and_then(TcpStream::from_std)) else { return };
             let mut socket = shared.meter_socket(socket);
+            let read_delay = socket.get_read_delay();
             let service = |mut request: Request<Body>| {
+                request.extensions_mut().insert(read_delay.clone());
                 if let Some(local_client) = local_client {
                     request.extensions_mut().insert(local_client);
                 }

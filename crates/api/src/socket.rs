@@ -3,6 +3,8 @@
 //! The library allocates a stream when it reads its header, answers some streams by itself, and never shrinks its
 //! tables. So their size follows from the frames on the socket, and not from the requests that reach a route.
 
+mod backlog;
+
 use std::{
     io,
     pin::Pin,
@@ -18,6 +20,8 @@ use tokio::{
     time::Instant,
 };
 
+pub(crate) use self::backlog::ReadDelay;
+use self::backlog::TimedSocket;
 use crate::{
     frame_filter::{
         DATA_FRAME, FRAME_HEADER_BYTES, FrameFilter, FrameHeader, HEADERS_FRAME, HTTP2_PREFACE,
@@ -113,7 +117,7 @@ impl EndedRequests {
 }
 
 pub(crate) struct MeteredSocket {
-    socket: TcpStream,
+    socket: TimedSocket,
     account: Arc<Account>,
     /// What [`Self::detect_http2`] has read, and the filter has not.
     first_bytes: Vec<u8>,
@@ -138,7 +142,7 @@ pub(crate) struct MeteredSocket {
 impl MeteredSocket {
     pub fn new(socket: TcpStream, account: Arc<Account>, ended: Arc<EndedRequests>) -> Self {
         Self {
-            socket,
+            socket: TimedSocket::new(socket),
             first_bytes: Vec::new(),
             filter: FrameFilter::default(),
             window_update: Vec::new(),
@@ -152,6 +156,10 @@ impl MeteredSocket {
             filter_buffers: None,
             account,
         }
+    }
+
+    pub fn get_read_delay(&self) -> ReadDelay {
+        self.socket.delay.clone()
     }
 
     /// Returns whether the connection starts with the HTTP/2 preface. Later reads start at its first byte.
@@ -176,7 +184,8 @@ impl MeteredSocket {
             if self.window_update.is_empty() {
                 break;
             }
-            let byte_count = ready!(Pin::new(&mut self.socket).poll_write(context, &self.window_update))?;
+            let byte_count =
+                ready!(Pin::new(&mut self.socket.stream).poll_write(context, &self.window_update))?;
             self.window_update.drain(..byte_count);
         }
         Poll::Ready(Ok(()))
@@ -266,7 +275,7 @@ impl AsyncWrite for MeteredSocket {
         if self.poll_window_update(context)?.is_pending() {
             return self.record_write(Poll::Pending);
         }
-        let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        let result = Pin::new(&mut self.socket.stream).poll_write_vectored(context, slices);
         if let Poll::Ready(Ok(byte_count)) = result
             && !self.filter.is_http1
         {
@@ -285,7 +294,7 @@ impl AsyncWrite for MeteredSocket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        Pin::new(&mut self.socket.stream).poll_shutdown(context)
     }
 }
 

@@ -11,9 +11,17 @@ use std::{
 };
 
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::{Builder, Handle, Runtime},
     sync::oneshot,
 };
+
+/// Returns the runtime for one thread of the server.
+///
+/// Other threads wake the requests that are about to finish, with an admission or a result. By default only each 31st poll is
+/// for those, so a saturated thread would start requests and finish none.
+pub fn build_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().global_queue_interval(1).enable_all().build()
+}
 
 /// Where a connection runs. It counts as that thread's load until it is dropped.
 pub(crate) type Placement = Arc<Handle>;
@@ -48,7 +56,7 @@ impl ConnectionThreads {
 
     fn start_thread(&mut self) -> io::Result<()> {
         let ((stop, stopped), (sender, receiver)) = (oneshot::channel(), mpsc::channel());
-        let run = move || match Builder::new_current_thread().enable_all().build() {
+        let run = move || match build_runtime() {
             Ok(runtime) => {
                 let _ = sender.send(Ok(runtime.handle().clone()));
                 let _ = runtime.block_on(stopped);
@@ -69,5 +77,36 @@ impl Drop for ConnectionThreads {
             drop(stop);
             thread.join().expect("a panic aborts the process");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::future::join_all;
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    #[test]
+    fn tasks_that_another_thread_wakes_precede_the_backlog_of_a_saturated_thread() {
+        const TASK_COUNT: usize = 100;
+        let started_count = Arc::new(AtomicUsize::new(0));
+        let counts = build_runtime().unwrap().block_on(async {
+            let (senders, receivers): (Vec<_>, Vec<_>) = (0..TASK_COUNT).map(|_| oneshot::channel()).unzip();
+            let waits = Vec::from_iter(receivers.into_iter().map(|receiver| {
+                let started_count = started_count.clone();
+                tokio::spawn(async move { receiver.await.map(|()| started_count.load(Relaxed)).unwrap() })
+            }));
+            // Each waits once this task has run.
+            tokio::spawn(yield_now()).await.unwrap();
+            for started_count in std::iter::repeat_n(&started_count, 100 * TASK_COUNT).cloned() {
+                tokio::spawn(async move { started_count.fetch_add(1, Relaxed) });
+            }
+            thread::spawn(|| senders.into_iter().for_each(|sender| sender.send(()).unwrap())).join().unwrap();
+            join_all(waits).await
+        });
+        assert!(counts.into_iter().all(|count| count.unwrap() <= TASK_COUNT));
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     budget::attach_guard,
     client_budget::{ClientBudget, Lease},
     error::{ErrorCode, Result},
+    socket::ReadDelay,
 };
 
 /// The largest payload in hex, and room for the JSON around it.
@@ -127,11 +128,17 @@ impl Uploads {
         };
         kind.ensure_length(body.size_hint().lower().try_into().unwrap_or(usize::MAX), max_length)?;
         let (timeout_ms, client) = (self.timeout_ms, parts.extensions.get().copied().unwrap_or_default());
+        let start = Instant::now();
         let bytes = timeout(Duration::from_millis(timeout_ms), self.read_body(body, kind, client))
             .await
             .map_err(|_| {
             ErrorCode::Timeout.with_message(format!("the request body did not arrive within {timeout_ms} ms"))
         })??;
+        if let Some(delay) = parts.extensions.get::<ReadDelay>()
+            && matches!(parts.uri.path(), "/v1/transactions" | "/v1/transactions/batch")
+        {
+            delay.check_submission(start.elapsed())?;
+        }
         Ok(Request::from_parts(parts, bytes.into()))
     }
 

@@ -15,7 +15,7 @@ use tiercert_protocol::ProcessState;
 use tiercert_storage::Reader;
 use tiercert_types::{Genesis, Health, Height, PublicKey, TransactionIndex, ValidatorIndex};
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::Handle,
     signal::unix::Signal,
     sync::{mpsc, oneshot},
 };
@@ -124,8 +124,7 @@ impl Node {
             api_config.trusted_proxies,
             api_stopped,
         );
-        let api_runtime =
-            Builder::new_current_thread().enable_all().build().context("cannot create a runtime")?;
+        let api_runtime = tiercert_api::build_runtime().context("cannot create a runtime")?;
         api_runtime.spawn(warn_while_past_retention(resources));
         let (control_sender, control_commands) = mpsc::channel(1);
         api_runtime.spawn(ControlServer::bind(&config.data_dir)?.serve_requests(control_sender));

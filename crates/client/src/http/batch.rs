@@ -158,7 +158,7 @@ impl Client {
         let (hedge_delay, overloads) = (self.get_options().hedge_delay, &self.endpoints.overloads);
         let mut served = self
             .endpoints
-            .submit_with_hedging(hedge_delay, None, overloads.get_pinned_index(), submit)
+            .submit_within_limits(hedge_delay, None, overloads.get_pinned_index(), submit)
             .await?;
         let pending = served.value.iter().zip(transactions).filter(|(result, _)| {
             result.as_ref().err().is_none_or(|failure| failure.get_code() == Some("timeout"))

@@ -94,6 +94,23 @@ impl Endpoints {
         }
     }
 
+    /// Fails if the endpoint has long been silent while another one answered, and misses one more probe. A submission that
+    /// is sent there would keep its outcome unknown until the timeout, whatever the others answer.
+    pub(super) async fn ensure_not_frozen(&self, index: usize) -> Result<(), Failure> {
+        let frozen_delay = self.get_probe_delay().saturating_mul(FROZEN_DELAY_COUNT);
+        let Some(silent_since) = self.list[index].liveness.borrow().silent_since else { return Ok(()) };
+        let mut answers = self.list.iter().filter_map(|endpoint| endpoint.liveness.borrow().last_answer);
+        if silent_since.elapsed() < frozen_delay || answers.all(|(time, _)| time <= silent_since) {
+            return Ok(());
+        }
+        timeout(frozen_delay, self.wait_for_answer(index)).await.map(drop).map_err(|_| {
+            let silence_ms = silent_since.elapsed().as_millis();
+            Failure::Connection(format!(
+                "not sent, since the endpoint has answered no probe for {silence_ms} ms"
+            ))
+        })
+    }
+
     /// Runs beside a probe of `index`. Completes when that has taken twice as long as the probe of a candidate.
     async fn probe_candidates(&self, index: usize, candidates: impl Iterator<Item = usize>) -> usize {
         let (liveness, period) = (&self.list[index].liveness, self.get_probe_period());

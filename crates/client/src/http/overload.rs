@@ -3,6 +3,8 @@
 //! The validators of a slow chain all refuse or answer late. If each submission went on to every endpoint, the requests would
 //! grow with their number, and take the processors from the chain. See `journal/client-retry-budget.md`.
 
+mod limit;
+
 use std::{
     collections::HashMap,
     time::{Duration, SystemTime},
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 use tiercert_types::MAX_SUBMISSION_EXPIRY_MS;
 use tokio::time::{Instant, sleep};
 
+use self::limit::SubmissionLimits;
 use super::error::Failure;
 
 /// For this long after such an answer, an endpoint gets no submission that another has refused or is slow to prove.
@@ -52,16 +55,23 @@ struct State {
 }
 
 #[derive(Default)]
-pub(super) struct Overloads(Mutex<State>);
+pub(super) struct Overloads {
+    state: Mutex<State>,
+    limits: SubmissionLimits,
+}
 
 impl Overloads {
     pub fn record_refusal(&self, endpoint_index: usize, kind: RefusalKind) {
-        self.0.lock().refusal_times.insert((endpoint_index, kind), Instant::now());
+        self.state.lock().refusal_times.insert((endpoint_index, kind), Instant::now());
     }
 
     pub fn has_refused(&self, endpoint_index: usize, kind: RefusalKind) -> bool {
         let duration = if kind == RefusalKind::Overloaded { OVERLOAD_DURATION } else { UNREADY_DURATION };
-        self.0.lock().refusal_times.get(&(endpoint_index, kind)).is_some_and(|time| time.elapsed() < duration)
+        self.state
+            .lock()
+            .refusal_times
+            .get(&(endpoint_index, kind))
+            .is_some_and(|time| time.elapsed() < duration)
     }
 
     /// Returns the one of `candidates` whose refusal is the oldest, so that endpoints which lie hide no other for long.
@@ -71,14 +81,14 @@ impl Overloads {
         kind: RefusalKind,
     ) -> Option<usize> {
         let oldest = {
-            let state = self.0.lock();
+            let state = self.state.lock();
             candidates.min_by_key(|&index| state.refusal_times.get(&(index, kind)))
         };
         oldest.filter(|&index| !self.has_refused(index, kind))
     }
 
     fn add_tokens(&self, token_count: f64) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.spent_count = (state.spent_count - token_count).max(0.0);
     }
 
@@ -92,7 +102,7 @@ impl Overloads {
     }
 
     pub fn try_take_token(&self) -> bool {
-        let (mut state, now) = (self.0.lock(), Instant::now());
+        let (mut state, now) = (self.state.lock(), Instant::now());
         let elapsed = now - state.refill_time.replace(now).unwrap_or(now);
         state.spent_count = (state.spent_count - elapsed.as_secs_f64() * TOKENS_PER_SECOND).max(0.0);
         let has_token = state.spent_count + 1.0 <= MAX_TOKEN_COUNT;
@@ -112,12 +122,12 @@ impl Overloads {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let lifetime = Duration::from_millis(expires_at_ms).saturating_sub(now);
         let end_time = Instant::now() + lifetime.min(Duration::from_millis(MAX_SUBMISSION_EXPIRY_MS));
-        let pinned = &mut self.0.lock().pinned;
+        let pinned = &mut self.state.lock().pinned;
         *pinned = Some((endpoint_index, pinned.map_or(end_time, |(_, previous)| previous.max(end_time))));
     }
 
     pub fn get_pinned_index(&self) -> Option<usize> {
-        self.0.lock().pinned.filter(|&(_, end_time)| Instant::now() < end_time).map(|(index, _)| index)
+        self.state.lock().pinned.filter(|&(_, end_time)| Instant::now() < end_time).map(|(index, _)| index)
     }
 }
 

@@ -66,7 +66,7 @@ impl Client {
         }
         let expected = compute_checked_id(transaction)?;
         let (hedge_delay, overloads) = (self.get_options().hedge_delay, &self.endpoints.overloads);
-        let submission = self.endpoints.submit_with_hedging(
+        let submission = self.endpoints.submit_within_limits(
             hedge_delay,
             None,
             overloads.get_pinned_index(),
@@ -178,7 +178,7 @@ impl Client {
         // Behind a backlog every submission is slow, and hedges for all would add to its cause.
         let hedge_delay = min_delay.max(2 * min_delay.min(*self.endpoints.proof_latency.lock()));
         self.endpoints
-            .submit_with_hedging(hedge_delay, retry_policy, None, |index| async move {
+            .submit_within_limits(hedge_delay, retry_policy, None, |index| async move {
                 let start = Instant::now();
                 let proof = self
                     .post_transaction(index, transaction, Some(level))

@@ -4,7 +4,7 @@ use std::{array, slice, time::Duration};
 
 use futures::future::join_all;
 use tiercert_client::{
-    Level, Options, Start, create_transaction,
+    Error, Failure, Level, Options, Start, create_transaction,
     testing::{Behavior, build_chain, build_transaction},
 };
 use tokio::time::{Instant, timeout};
@@ -46,6 +46,43 @@ async fn late_refusal_ends_the_submission_and_moves_the_next_one() {
     let transaction = build_transaction(1, 0);
     client.try_submit_and_wait(&transaction, Level::Full).await.unwrap_err();
     assert_eq!(client.try_submit_and_wait(&transaction, Level::Full).await.unwrap().endpoint_index, 1);
+}
+
+#[tokio::test]
+async fn flood_at_an_endpoint_that_refuses_is_refused_without_requests() {
+    let options = Options { http2_prior_knowledge: true, ..get_options() };
+    let (client, endpoints) =
+        start_endpoints(&build_chain(1), [Behavior::Refusing(429, "overloaded")], options);
+    let transaction = build_transaction(1, 0);
+    client.try_submit_and_wait(&transaction, Level::Full).await.unwrap_err();
+    let submit_all =
+        || join_all((0..SUBMISSION_COUNT).map(|_| client.try_submit_and_wait(&transaction, Level::Full)));
+    for result in submit_all().await {
+        assert!(
+            matches!(result, Err(Error::Endpoints(errors)) if errors[0].failure.get_code() == Some("overloaded"))
+        );
+    }
+    assert!((65..SUBMISSION_COUNT).contains(&count_requests(&endpoints, "/v1/transactions")));
+    // Each success raises the limit.
+    endpoints[0].set_behavior(Behavior::Honest);
+    submit_all().await;
+    assert!(submit_all().await.iter().filter(|result| result.is_ok()).count() > 64);
+}
+
+#[tokio::test]
+async fn endpoint_that_is_known_to_be_frozen_gets_no_submission() {
+    let options = Options { probe_delay: SHORT_TIMEOUT, ..get_options() };
+    let (client, [first, second]) =
+        start_endpoints(&build_chain(1), [Behavior::Silent, Behavior::Honest], options);
+    let transaction = build_transaction(1, 0);
+    assert_eq!(client.try_submit_and_wait(&transaction, Level::Full).await.unwrap().endpoint_index, 1);
+    tokio::time::sleep(3 * SHORT_TIMEOUT).await;
+    second.set_behavior(Behavior::Refusing(503, "syncing"));
+    let result = client.try_submit_and_wait(&transaction, Level::Full).await;
+    assert!(
+        matches!(result, Err(Error::Endpoints(errors)) if errors.iter().all(|error| error.failure != Failure::Timeout))
+    );
+    assert_eq!(count_requests(slice::from_ref(&first), "/v1/transactions"), 1);
 }
 
 #[tokio::test]
