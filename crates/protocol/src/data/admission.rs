@@ -10,6 +10,7 @@ use super::{
     fair_queue::FairQueue,
     pool::{Entry, Pool},
     recent_bytes::RecentBytes,
+    reserve::fits_reserve,
 };
 use crate::{execution::Work, interface::Ticket, overlay::context::Context, time::Timers};
 
@@ -34,6 +35,8 @@ struct Submission {
     ticket: Ticket,
     timeout_at_us: u64,
     is_light: bool,
+    /// Its weight, if that is small and its client had less than an equal part of the pool and this queue together.
+    reserve_weight: Option<usize>,
 }
 
 #[derive(Default)]
@@ -72,7 +75,7 @@ impl AdmissionQueue {
     /// The submissions of a client with a small part of `pool` precede those of the others.
     pub fn defer_submission(
         &mut self,
-        entry: Entry,
+        (entry, weight): (Entry, usize),
         ticket: Ticket,
         pool: &Pool,
         context: &Context,
@@ -84,15 +87,21 @@ impl AdmissionQueue {
         let scaled_bytes = client_bytes * queue.get_flow_count();
         let (is_light, is_heavy) =
             (pool.is_light(&entry, client_bytes), scaled_bytes >= queue.get_total_bytes());
+        let (pooled_bytes, other_count) = pool.measure_client(client);
+        let is_below_share = (pooled_bytes + client_bytes + size)
+            * (other_count + 1).max(queue.get_flow_count()).max(2)
+            < pool.get_encoded_bytes() + queue.get_total_bytes();
+        let reserve_weight = Some(weight).filter(|_| is_below_share && fits_reserve(weight, client_bytes));
+        let is_exempt = is_light || reserve_weight.is_some();
         if queue.get_total_bytes() >= (BLOCK_COUNT - usize::from(is_heavy)) * block_bytes
-            || (is_overloaded && !is_light && scaled_bytes > self.accepted_bytes.sum_bytes(context))
+            || (is_overloaded && !is_exempt && scaled_bytes > self.accepted_bytes.sum_bytes(context))
         {
             self.overloaded_until_us = context.get_deadline_us(OVERLOAD_US);
             return Err(Refusal::Overloaded);
         }
         let timeout_at_us = context.get_deadline_us(compute_wait_us(entry.get_lifetime_us(context), ticket));
         self.scan_at_us = if queue.is_empty() { timeout_at_us } else { self.scan_at_us.min(timeout_at_us) };
-        queue.push(client, size, Submission { entry, ticket, timeout_at_us, is_light });
+        queue.push(client, size, Submission { entry, ticket, timeout_at_us, is_light, reserve_weight });
         if is_light {
             queue.prioritize_flow(client);
         }
@@ -102,14 +111,16 @@ impl AdmissionQueue {
     /// Returns the next submission, for which the caller must [`record_decision`](Self::record_decision). The clients
     /// get equal parts of the gas of `max_work` too.
     pub fn take_submission(&mut self, max_work: Work, context: &Context) -> Option<(Entry, Ticket)> {
-        while let Some((client, Submission { entry, ticket, timeout_at_us, .. })) = self.submissions.pop() {
+        while let Some((client, Submission { entry, ticket, timeout_at_us, reserve_weight, .. })) =
+            self.submissions.pop()
+        {
             if self.submissions.get_head(client).is_some_and(|next| next.is_light) {
                 self.submissions.prioritize_flow(client);
             }
             let block_bytes = context.config.parameters.max_block_bytes;
             self.submissions
                 .charge_flow(client, max_work.convert_gas_to_bytes(entry.gas_wanted, block_bytes));
-            if context.now.monotonic_us < timeout_at_us {
+            if context.now.monotonic_us < timeout_at_us || reserve_weight.is_some() {
                 return Some((entry, ticket));
             }
             self.record_decision(client, (ticket, Err(Refusal::Overloaded)), context);
@@ -125,7 +136,7 @@ impl AdmissionQueue {
         }
     }
 
-    fn refuse_client(&mut self, client: ClientId, refusal: Refusal, context: &Context) {
+    pub fn refuse_client(&mut self, client: ClientId, refusal: Refusal, context: &Context) {
         let refused = self.submissions.remove_flow(client);
         self.decisions.extend(refused.map(|submission| (submission.ticket, Err(refusal))));
         if refusal == Refusal::Overloaded {
@@ -139,22 +150,36 @@ impl AdmissionQueue {
         }
     }
 
-    /// Refuses the clients whose first submission has timed out.
-    pub fn refuse_overdue(&mut self, context: &Context, timers: &mut Timers) {
+    /// Returns the clients whose first submission has timed out. The caller must take or refuse those that have.
+    pub fn list_overdue_clients(&mut self, context: &Context, timers: &mut Timers) -> Vec<ClientId> {
         if self.is_empty() || !timers.poll(self.scan_at_us) {
-            return;
+            return Vec::new();
         }
-        let (now_us, mut next_us) = (context.now.monotonic_us, u64::MAX);
-        let heads = self.submissions.iter_heads().map(|(client, head)| (client, head.timeout_at_us));
-        for (client, timeout_at_us) in Vec::from_iter(heads) {
-            if timeout_at_us <= now_us {
-                self.refuse_client(client, Refusal::Overloaded, context);
-            } else {
-                next_us = next_us.min(timeout_at_us);
-            }
-        }
+        let now_us = context.now.monotonic_us;
+        let iter_timeouts =
+            || self.submissions.iter_heads().map(|(client, head)| (client, head.timeout_at_us));
+        let clients =
+            iter_timeouts().filter(|&(_, time_us)| time_us <= now_us).map(|(client, _)| client).collect();
+        let next_us = iter_timeouts().map(|(_, time_us)| time_us).min().expect("the queue is not empty");
         self.scan_at_us = next_us.max(now_us + SCAN_INTERVAL_US);
         timers.wake_at(self.scan_at_us);
+        clients
+    }
+
+    /// Returns the first submission of `client` if that has timed out, and its weight if the reserve may take it.
+    pub fn get_overdue_entry(&self, client: ClientId, context: &Context) -> Option<(&Entry, Option<usize>)> {
+        let head = self
+            .submissions
+            .get_head(client)
+            .filter(|head| head.timeout_at_us <= context.now.monotonic_us)?;
+        Some((&head.entry, head.reserve_weight))
+    }
+
+    /// As [`Self::take_submission`], for a `client` that has one.
+    pub fn take_head(&mut self, client: ClientId) -> (Entry, Ticket) {
+        let Submission { entry, ticket, .. } =
+            self.submissions.pop_flow(client).expect("client has a submission");
+        (entry, ticket)
     }
 
     pub fn take_decision(&mut self) -> Option<Decision> {

@@ -98,24 +98,32 @@ impl<Flow: Copy + Ord, T> FairQueue<Flow, T> {
     }
 
     pub fn pop(&mut self) -> Option<(Flow, T)> {
-        while let Some((start_time, flow)) = self.schedule.pop_first() {
-            let state = self.flows.get_mut(&flow).expect("a scheduled flow has a state");
-            let Some((size, value)) = state.items.pop_front() else {
-                self.flows.remove(&flow);
-                continue;
-            };
-            // The increment ends the states of empty flows, also if new flows never stop arriving.
-            self.virtual_time = start_time.max(self.virtual_time + 1);
-            (state.start_time, state.bytes) = (self.virtual_time + size as u64, state.bytes - size);
-            self.schedule.insert((state.start_time, flow));
-            self.total_bytes -= size;
-            if state.items.is_empty() {
-                state.items = VecDeque::new();
-                self.active_flow_count -= 1;
+        while let Some(&(start_time, flow)) = self.schedule.first() {
+            if self.get_head(flow).is_some() {
+                // The increment ends the states of empty flows, also if new flows never stop arriving.
+                self.virtual_time = start_time.max(self.virtual_time + 1);
+                return Some((flow, self.pop_flow(flow)?));
             }
-            return Some((flow, value));
+            self.schedule.pop_first();
+            self.flows.remove(&flow);
         }
         None
+    }
+
+    /// Returns the first item of `flow`, also before its turn.
+    pub fn pop_flow(&mut self, flow: Flow) -> Option<T> {
+        let state = self.flows.get_mut(&flow)?;
+        let (size, value) = state.items.pop_front()?;
+        self.schedule.remove(&(state.start_time, flow));
+        state.start_time = state.start_time.max(self.virtual_time) + size as u64;
+        self.schedule.insert((state.start_time, flow));
+        state.bytes -= size;
+        self.total_bytes -= size;
+        if state.items.is_empty() {
+            state.items = VecDeque::new();
+            self.active_flow_count -= 1;
+        }
+        Some(value)
     }
 }
 

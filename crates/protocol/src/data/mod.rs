@@ -8,6 +8,7 @@ mod pool;
 mod proposals;
 mod pulls;
 mod recent_bytes;
+mod reserve;
 mod sealing;
 mod sources;
 mod transactions;

@@ -125,10 +125,18 @@ impl Pool {
 
     /// Whether the client of `entry` would hold far less than an equal part with it, and with `waiting_bytes` more.
     pub fn is_light(&self, entry: &Entry, waiting_bytes: usize) -> bool {
-        let client_bytes = self.client_usages.get(&entry.client).map_or(0, |usage| usage.encoded_bytes);
-        let client_count = self.client_usages.len() + usize::from(client_bytes == 0);
-        (client_bytes + waiting_bytes + entry.transaction.get_encoded_size()) * client_count
+        let (client_bytes, other_count) = self.measure_client(entry.client);
+        (client_bytes + waiting_bytes + entry.transaction.get_encoded_size()) * (other_count + 1)
             <= self.total_usage.encoded_bytes / LIGHT_DIVISOR
+    }
+
+    /// The encoded size of the entries of `client`, and the number of the other clients.
+    pub fn measure_client(&self, client: ClientId) -> (usize, usize) {
+        let usage = self.client_usages.get(&client);
+        (
+            usage.map_or(0, |usage| usage.encoded_bytes),
+            self.client_usages.len() - usize::from(usage.is_some()),
+        )
     }
 
     /// In order of acceptance.

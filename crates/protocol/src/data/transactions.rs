@@ -6,6 +6,7 @@ use super::{
     admission::{AdmissionQueue, Decision},
     lanes::Lanes,
     pool::{Entry, Pool},
+    reserve::Reserve,
 };
 use crate::{
     chain::Chain,
@@ -26,12 +27,13 @@ pub struct Transactions {
     pub limits: WorkLimits,
     pub pool: Pool,
     queue: AdmissionQueue,
+    reserve: Reserve,
 }
 
 impl Transactions {
     pub fn new(signer: Signer, verifier: Verifier, context: &Context) -> Self {
-        let (lanes, (pool, queue)) = (Lanes::new(signer, verifier, context), Default::default());
-        Self { lanes, limits: WorkLimits::UNLIMITED, pool, queue }
+        let (lanes, (pool, queue, reserve)) = (Lanes::new(signer, verifier, context), Default::default());
+        Self { lanes, limits: WorkLimits::UNLIMITED, pool, queue, reserve }
     }
 
     /// The pool moves with the [`ProcessState`](crate::ProcessState).
@@ -99,10 +101,13 @@ impl Transactions {
         self.pool.get_memory_bytes() < POOL_BLOCK_COUNT * context.config.parameters.max_block_bytes
             && self.pool.get_work().has_room(self.limits.paced, false)
             && self.lanes.intake.has_credit(context)
+            && !self.lanes.backlog.is_rising_too_fast(context)
     }
 
     fn accept_entry(&mut self, entry: Entry, context: &Context) {
         self.queue.record_accepted(&entry, context);
+        let pending = (&self.pool, self.lanes.intake.count_untaken());
+        self.lanes.backlog.record_accepted(&entry, pending, self.limits.expected, context);
         let (entry_id, entry) = self.pool.insert(entry);
         self.lanes.intake.add_entry(entry_id, entry, context);
     }
@@ -130,7 +135,37 @@ impl Transactions {
             self.accept_entry(entry, context);
             return Ok(Admission::Accepted);
         }
-        self.queue.defer_submission(entry, ticket, &self.pool, context).map(|()| Admission::Deferred)
+        let weight = self.lanes.intake.compute_weight(&entry, context);
+        self.queue
+            .defer_submission((entry, weight), ticket, &self.pool, context)
+            .map(|()| Admission::Deferred)
+    }
+
+    /// Accepts or refuses a submission that has waited.
+    fn decide_submission(&mut self, entry: Entry, ticket: Ticket, chain: &Chain, context: &Context) {
+        let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
+        let result = if is_new {
+            self.check_lifetime(&entry, context)
+                .and(self.check_expiry(&entry, context))
+                .and(self.check_backlogs(client, chain, context))
+        } else {
+            Ok(())
+        };
+        if is_new && result.is_ok() {
+            self.accept_entry(entry, context);
+        }
+        self.queue.record_decision(client, (ticket, result), context);
+    }
+
+    /// Refuses `client`, whose first submission has timed out, unless the reserve takes those that have.
+    fn end_overdue_waits(&mut self, client: ClientId, chain: &Chain, context: &Context) {
+        while let Some((entry, weight)) = self.queue.get_overdue_entry(client, context) {
+            if !weight.is_some_and(|weight| self.reserve.insert_entry(entry.id, weight)) {
+                return self.queue.refuse_client(client, Refusal::Overloaded, context);
+            }
+            let (entry, ticket) = self.queue.take_head(client);
+            self.decide_submission(entry, ticket, chain, context);
+        }
     }
 
     pub fn take_decision(&mut self) -> Option<Decision> {
@@ -156,6 +191,7 @@ impl Transactions {
             context,
         );
         self.pool.remove_expired(context.config.slots.get_time_ms(block.header.slot));
+        self.reserve.release_entries(&self.pool);
     }
 
     /// The waiting submissions get the refusal in `readiness`, if it has one.
@@ -174,20 +210,14 @@ impl Transactions {
         while self.has_credit(context)
             && let Some((entry, ticket)) = self.queue.take_submission(self.limits.expected, context)
         {
-            let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
-            let result = if is_new {
-                self.check_lifetime(&entry, context)
-                    .and(self.check_expiry(&entry, context))
-                    .and(self.check_backlogs(client, chain, context))
-            } else {
-                Ok(())
-            };
-            if is_new && result.is_ok() {
-                self.accept_entry(entry, context);
-            }
-            self.queue.record_decision(client, (ticket, result), context);
+            self.decide_submission(entry, ticket, chain, context);
         }
-        self.queue.refuse_overdue(context, &mut outbox.timers);
+        for client in self.queue.list_overdue_clients(context, &mut outbox.timers) {
+            self.end_overdue_waits(client, chain, context);
+        }
+        if !self.queue.is_empty() {
+            self.lanes.backlog.poll_rise(context, &mut outbox.timers);
+        }
         self.lanes.poll(&self.pool, self.limits.paced, chain, context, outbox);
     }
 }

@@ -227,6 +227,24 @@ fn light_client_is_not_refused_beside_an_overload_at_other_validators() {
     });
 }
 
+/// A block holds one of the large payloads, so each lane pauses for longer than a submission waits.
+#[test]
+fn light_client_is_not_refused_while_its_lane_pauses() {
+    run_trials(2, |trial| {
+        let mut config = Config::new(4);
+        config.parameters.max_block_bytes = 128 << 10;
+        let mut run = Run { max_latency_ms: LIFETIME_MS, ..Run::start(trial, config, None)? };
+        let build_sender = |entry, bytes_per_second, payload_bytes| Sender {
+            lifetime_ms: 60_000,
+            ..Sender::new([entry], bytes_per_second, payload_bytes..=payload_bytes)
+        };
+        let mut senders = Vec::from_iter((0..4).map(|entry| build_sender(entry, 640 << 10, 65_536)));
+        senders.push(build_sender(0, 500, 125));
+        run.apply_load(&senders, 20)?;
+        run.finish_without_refusal(LIFETIME_MS)
+    });
+}
+
 /// The clients fill every window within milliseconds, long before the first block shows the load.
 fn check_sudden_overload(regions: &[usize]) {
     run_trials(4, |trial| {
@@ -244,18 +262,16 @@ fn check_sudden_overload(regions: &[usize]) {
     });
 }
 
-/// A known issue: `journal/bug-overload-expires-accepted.md`.
 #[test]
-#[should_panic(expected = "misses in 4 seeds")]
 fn sudden_overload_of_one_lane_is_refused_and_does_not_expire() {
-    bound_known_misses(&[("accepted transactions that expired", 1300)], || check_sudden_overload(&[0; 4]));
+    check_sudden_overload(&[0; 4]);
 }
 
-/// A known issue: `journal/bug-overload-expires-accepted.md`. Each region accepts before the others' batches arrive.
+/// A known issue: `journal/bug-overload-expires-accepted.md`. Later transactions of other lanes take their parts of the last block.
 #[test]
 #[should_panic(expected = "misses in 4 seeds")]
 fn sudden_overload_of_all_lanes_is_refused_and_does_not_expire() {
-    bound_known_misses(&[("accepted transactions that expired", 1300)], || {
+    bound_known_misses(&[("accepted transactions that expired", 250)], || {
         check_sudden_overload(&[0, 0, 1, 2])
     });
 }

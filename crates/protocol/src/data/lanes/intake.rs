@@ -120,6 +120,10 @@ impl Intake {
         }
     }
 
+    pub fn compute_weight(&self, entry: &Entry, context: &Context) -> usize {
+        compute_weight(entry, self.max_work, context)
+    }
+
     pub fn add_entry(&mut self, entry_id: EntryId, entry: &Entry, context: &Context) {
         let (stream, weight) = (&mut self.stream, compute_weight(entry, self.max_work, context));
         // ORDER: that of the pool, also between clients, since one client may resend what another has submitted.
