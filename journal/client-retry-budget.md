@@ -34,4 +34,4 @@ Floods of three times a cap on the rate, on one machine that other work kept at 
 | 40, and 9,000 | 3.81 | 2.20 |
 | The same, at other times | 4.31 | 7.37, and 328 of 112,168 timed out |
 
-In the last run single requests took up to 9 s, so they waited for a core in the harness or before admission. That was not traced. **A host without CPU time still lets requests time out.**
+In the last run single requests took up to 9 s. [A later trace](bug-overload-times-out.md) found such waits in the harness and in sockets.

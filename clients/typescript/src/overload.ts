@@ -3,7 +3,7 @@
 // The validators of a slow chain all refuse or answer late. If each submission went on to every endpoint, the requests would
 // grow with their number, and take the processors from the chain.
 
-import { type Endpoint, getErrorCode } from "./http.js";
+import { ApiError, type Endpoint, getErrorCode } from "./http.js";
 
 /** By code, how long an endpoint that has answered so gets no submission that another has refused. */
 const REFUSAL_DURATIONS_MS = new Map<unknown, number>([
@@ -18,20 +18,65 @@ const TOKENS_PER_SECOND = 1;
 /** Without retries, only a 429 within this time leads to a second endpoint. So a refusal takes at most 2.5 s. */
 const MAX_FAILOVER_DELAY_MS = 400;
 const MAX_LIFETIME_MS = 120_000;
+/** A client with fewer open submissions at an endpoint is never refused locally. */
+const MIN_OPEN_COUNT = 64;
+/** The limit on those ends this long after the endpoint's last 429. */
+const LIMIT_DURATION_MS = 3000;
 
 /** Whether `error` is a 429 or a 503 of a validator. */
 export function isTransientRefusal(error: unknown): boolean {
   return REFUSAL_DURATIONS_MS.has(getErrorCode(error));
 }
 
+/** Limits the open submissions at an endpoint that answers 429, since a refusal costs it nearly as much as an acceptance. */
+class SubmissionLimit {
+  #openCount = 0;
+  #maxCount = 0;
+  #limitedUntilMs = 0;
+
+  #isLimited(): boolean {
+    return performance.now() < this.#limitedUntilMs;
+  }
+
+  /** A 429 lowers the limit by one and a success raises it by one. So a flood sends about twice what is accepted. */
+  async runAttempt<T>(attempt: () => Promise<T>): Promise<T> {
+    if (this.#isLimited() && this.#openCount >= this.#maxCount) {
+      const reason = `the endpoint has just answered 429 and has ${this.#openCount} open submissions of this client`;
+      throw new ApiError("overloaded", `not sent, since ${reason}`);
+    }
+    this.#openCount++;
+    try {
+      const value = await attempt();
+      if (this.#maxCount < 2 * this.#openCount) this.#maxCount++;
+      return value;
+    } catch (error) {
+      if (getErrorCode(error) === "overloaded") {
+        this.#maxCount = Math.max((this.#isLimited() ? this.#maxCount : this.#openCount) - 1, MIN_OPEN_COUNT);
+        this.#limitedUntilMs = performance.now() + LIMIT_DURATION_MS;
+      }
+      throw error;
+    } finally {
+      this.#openCount--;
+    }
+  }
+}
+
 /** What all submissions of a client share. Its times are monotonic. */
 export class Overloads {
   /** No endpoint speaks for another. */
   readonly #refusedUntilMs = new Map<Endpoint, number>();
+  readonly #limits = new Map<Endpoint, SubmissionLimit>();
   #tokenCount = MAX_TOKEN_COUNT;
   #refillTimeMs = performance.now();
   #pinned: Endpoint | undefined;
   #pinnedUntilMs = 0;
+
+  /** Fails with `overloaded`, and does not call `attempt`, while `endpoint` is at its limit. */
+  runAttempt<T>(endpoint: Endpoint, attempt: () => Promise<T>): Promise<T> {
+    const limit = this.#limits.get(endpoint) ?? new SubmissionLimit();
+    this.#limits.set(endpoint, limit);
+    return limit.runAttempt(attempt);
+  }
 
   recordError(endpoint: Endpoint, error: unknown): void {
     const durationMs = REFUSAL_DURATIONS_MS.get(getErrorCode(error));

@@ -89,7 +89,8 @@ export async function submitTransaction(
   // It returns an error that no retry cures.
   const submit = async (endpoint: Endpoint, signal: AbortSignal): Promise<Served<Outcome> | Error> => {
     try {
-      const answer = await postTransaction(reader, endpoint, transaction, level, signal).catch((error) => {
+      const post = () => postTransaction(reader, endpoint, transaction, level, signal);
+      const answer = await reader.endpoints.overloads.runAttempt(endpoint, post).catch((error) => {
         mayBeSubmitted ||= !isRejection(error) && getErrorCode(error) !== "overloaded";
         throw error;
       });

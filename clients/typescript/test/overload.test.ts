@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ApiError, type Endpoint } from "../src/http.js";
 import { computeTransactionId } from "../src/index.js";
+import { Overloads } from "../src/overload.js";
 import { serveJson, serveRefusal, startEndpoints } from "./support/endpoints.js";
 import { provedTransaction, vectors } from "./support/fixtures.js";
 
@@ -47,6 +49,18 @@ for (const [status, code] of [
     },
   );
 }
+
+test("a 429 limits the open submissions at its endpoint, and successes raise the limit", async () => {
+  const [overloads, endpoint] = [new Overloads(), {} as Endpoint];
+  const countSent = async () => {
+    const attempts = Array.from({ length: 200 }, () => overloads.runAttempt(endpoint, async () => {}));
+    return (await Promise.allSettled(attempts)).filter(({ status }) => status === "fulfilled").length;
+  };
+  assert.equal(await countSent(), 200);
+  await assert.rejects(overloads.runAttempt(endpoint, () => Promise.reject(new ApiError("overloaded", ""))));
+  assert.equal(await countSent(), 64);
+  assert((await countSent()) > 64);
+});
 
 test("each wait that times out moves on, also beyond the budget", TEST_OPTIONS, async (context) => {
   const paths: string[] = [];
