@@ -101,7 +101,7 @@ mod tests {
             }));
             // Each waits once this task has run.
             tokio::spawn(yield_now()).await.unwrap();
-            for started_count in std::iter::repeat_n(&started_count, 100 * TASK_COUNT).cloned() {
+            for started_count in vec![started_count.clone(); 100 * TASK_COUNT] {
                 tokio::spawn(async move { started_count.fetch_add(1, Relaxed) });
             }
             thread::spawn(|| senders.into_iter().for_each(|sender| sender.send(()).unwrap())).join().unwrap();

@@ -57,7 +57,7 @@ struct State {
 #[derive(Default)]
 pub(super) struct Overloads {
     state: Mutex<State>,
-    limits: SubmissionLimits,
+    pub limits: SubmissionLimits,
 }
 
 impl Overloads {

@@ -12,7 +12,7 @@ use tiercert_types::{Finality, Hash, Level, MAX_PAYLOAD_BYTES, Transaction, Tran
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    Client, EndpointError, Error, Failure, Served,
+    Client, EndpointError, Endpoints, Error, Failure, Served,
     endpoints::{RetryPolicy, check_same_chain},
     transport::fetch_json,
 };
@@ -54,6 +54,24 @@ struct Submission<'a> {
     #[serde(flatten)]
     transaction: &'a Transaction,
     chain_id: Hash,
+}
+
+impl Endpoints {
+    /// As [`Self::submit_with_hedging`], but an attempt at an endpoint that is frozen or at its limit fails without a request.
+    pub(super) async fn submit_within_limits<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        hedge_delay: Duration,
+        retry_policy: Option<RetryPolicy<'_>>,
+        pinned_index: Option<usize>,
+        request: impl Fn(usize) -> F,
+    ) -> Result<Served<T>, Error> {
+        let request = &request;
+        let attempt = |index| async move {
+            self.ensure_not_frozen(index).await?;
+            self.overloads.limits.run_attempt(index, request(index)).await
+        };
+        self.submit_with_hedging(hedge_delay, retry_policy, pinned_index, attempt).await
+    }
 }
 
 impl Client {

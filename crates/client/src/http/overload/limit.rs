@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::RefusalKind;
-use crate::http::{Endpoints, Error, Failure, Served, endpoints::RetryPolicy};
+use crate::http::error::Failure;
 
 /// A client with fewer open submissions is never refused locally.
 const MIN_OPEN_COUNT: usize = 64;
@@ -42,7 +42,7 @@ impl EndpointState {
 
 /// By endpoint index.
 #[derive(Default)]
-pub(super) struct SubmissionLimits(Mutex<HashMap<usize, EndpointState>>);
+pub(in crate::http) struct SubmissionLimits(Mutex<HashMap<usize, EndpointState>>);
 
 /// Counts in `open_count` until it is dropped.
 struct OpenSubmission<'a>(&'a SubmissionLimits, usize);
@@ -69,7 +69,7 @@ impl SubmissionLimits {
     }
 
     /// Fails with `overloaded`, and does not poll `attempt`, while the endpoint is at its limit.
-    async fn run_attempt<T>(
+    pub async fn run_attempt<T>(
         &self,
         endpoint_index: usize,
         attempt: impl Future<Output = Result<T, Failure>>,
@@ -78,23 +78,5 @@ impl SubmissionLimits {
         let result = attempt.await;
         self.0.lock().entry(endpoint_index).or_default().record_result(result.as_ref().err());
         result
-    }
-}
-
-impl Endpoints {
-    /// As [`Self::submit_with_hedging`], but an attempt at an endpoint that is frozen or at its limit fails without a request.
-    pub(in crate::http) async fn submit_within_limits<T, F: Future<Output = Result<T, Failure>>>(
-        &self,
-        hedge_delay: Duration,
-        retry_policy: Option<RetryPolicy<'_>>,
-        pinned_index: Option<usize>,
-        request: impl Fn(usize) -> F,
-    ) -> Result<Served<T>, Error> {
-        let request = &request;
-        let attempt = |index| async move {
-            self.ensure_not_frozen(index).await?;
-            self.overloads.limits.run_attempt(index, request(index)).await
-        };
-        self.submit_with_hedging(hedge_delay, retry_policy, pinned_index, attempt).await
     }
 }
