@@ -1,10 +1,10 @@
 # Starved hosts, and a budget for hedges that is not merged
 
 **Problem.** An independent test, by a model, paused the validators of one host for 300 of each 400 ms. Timeouts allow for 16 times the lateness of timers, so `hedge_us` became 5 s while a view
-lasts 1.5 s. That host did not catch up after a stall, a failover beside it stopped finality for 4 to 7 s, and for 10 to 22 s if it lacked blocks. **The two halts remain open.** The first is [fixed in part](bug-starved-host-never-catches-up.md). The stretch
+lasts 1.5 s. That host did not catch up after a stall, a failover beside it stopped finality for 4 to 7 s, and for 10 to 22 s if it lacked blocks. **A [third attempt](starved-failover.md) has since shortened the two halts.** The first is [fixed in part](bug-starved-host-never-catches-up.md). The stretch
 keeps hedges from multiplying on saturated hosts, so it cannot just be removed.
 
-The simulator now pauses groups of processes on a host (`Host::pause_and_run_us`). The three tests in `starved_hosts.rs` fail on 68e0e4c2, and those of the halts are marked as expected to fail.
+The simulator now pauses groups of processes on a host (`Host::pause_and_run_us`). The three tests in `starved_hosts.rs` fail on 68e0e4c2.
 
 ## The attempt
 

@@ -31,7 +31,7 @@ const SHARED_SYNC_LEAD_COUNT: u64 = 4;
 const SLOW_SYNC_COUNT: usize = 3;
 
 /// On a busy host every hop waits for a core, as long as this validator's timers are late. `hedge_us` and `local_us`
-/// allow for this many such waits. See `journal/simulated-hosts.md`.
+/// allow for this many such waits, and for fewer if the proofs of views take fewer. See `journal/starved-failover.md`.
 const HEDGE_WAIT_COUNT: u64 = 16;
 const LOCAL_WAIT_COUNT: u64 = 4;
 /// No measurement raises `hedge_us` above this multiple of its least value, nor `local_us` above the second one. A pause
@@ -114,6 +114,8 @@ pub struct Timeouts {
     certificate_samples: Samples,
     sync_samples: Samples,
     lateness_samples: Samples,
+    /// For each view, the time until its proof, as a percentage of the lateness of timers.
+    proof_percentages: Samples,
     view_entered_at_us: u64,
     mean_view_us: u64,
     /// The age of the outstanding sync if that is overdue, and otherwise 0.
@@ -172,6 +174,7 @@ impl Timeouts {
             certificate_samples: Samples::default(),
             sync_samples: Samples::default(),
             lateness_samples: Samples::default(),
+            proof_percentages: Samples([u32::MAX; 16]),
             view_entered_at_us: 0,
             mean_view_us: block_interval_us,
             syncing_us: 0,
@@ -185,6 +188,7 @@ impl Timeouts {
     pub fn continue_from(&mut self, previous: &Self) {
         (self.certificate_samples, self.sync_samples, self.lateness_samples) =
             (previous.certificate_samples, previous.sync_samples, previous.lateness_samples);
+        self.proof_percentages = previous.proof_percentages;
         (self.view_entered_at_us, self.mean_view_us) = (previous.view_entered_at_us, previous.mean_view_us);
         self.apply_samples();
     }
@@ -246,6 +250,21 @@ impl Timeouts {
     pub fn observe_certificate(&mut self, elapsed_us: u64) {
         self.certificate_samples.insert(elapsed_us.min(self.hedge_us));
         self.apply_samples();
+    }
+
+    /// Takes the time from the proposal time of a view to its proof.
+    pub fn observe_proof(&mut self, elapsed_us: u64) {
+        let percentage = (100 * elapsed_us).checked_div(self.lateness_samples.get_high_us());
+        self.proof_percentages.insert(percentage.unwrap_or(u64::MAX));
+        self.apply_samples();
+    }
+
+    /// The part of this validator's lateness that the hops of other validators share. A proof takes about
+    /// `HEDGE_WAIT_COUNT` times that. It is a ratio, so it follows a sudden overload before any view has ended.
+    fn get_shared_lateness_us(&self) -> u64 {
+        let max_percentage = 100 * HEDGE_WAIT_COUNT;
+        let percentage = self.proof_percentages.get_median_us().min(max_percentage);
+        self.lateness_samples.get_high_us() * percentage / max_percentage
     }
 
     pub fn observe_sync(&mut self, elapsed_us: u64) {
@@ -350,10 +369,13 @@ impl Timeouts {
     }
 
     fn apply_samples(&mut self) {
-        let (base_us, sync_us) = (get_base_hedge_us(self.delay_us), self.sync_samples.get_high_us());
+        let (base_us, lateness_us) = (get_base_hedge_us(self.delay_us), self.get_shared_lateness_us());
+        // A sync waits for a core twice, which says nothing about the disks of others.
+        let unshared_us = 2 * (self.lateness_samples.get_high_us() - lateness_us);
+        let [sync_us, syncing_us] =
+            [self.sync_samples.get_high_us(), self.syncing_us].map(|us| us.saturating_sub(unshared_us));
         let max_us = base_us * 3 / 2 + MAX_SYNC_COUNT * sync_us + (self.view_slack_us / 2).min(4 * base_us);
-        let lateness_us = self.lateness_samples.get_high_us();
-        let own_us = self.get_late_hedge_us().max(MAX_SYNC_COUNT * sync_us.max(self.syncing_us));
+        let own_us = (base_us + HEDGE_WAIT_COUNT * lateness_us).max(MAX_SYNC_COUNT * sync_us.max(syncing_us));
         let certificate_us = self.certificate_samples.get_high_us();
         self.hedge_us = (certificate_us * 3 / 2)
             .clamp(base_us + 2 * sync_us, max_us)

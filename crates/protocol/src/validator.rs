@@ -514,6 +514,10 @@ impl Validator {
         }
         if statement.get_view() > Some(self.chain.get_tree().get_highest_view()) {
             self.readiness.record_proof(&self.context);
+            let proposal_time_us = self.agreement.get_proposal_time_us(&self.chain, &self.context);
+            self.context
+                .timeouts
+                .observe_proof(self.context.now.monotonic_us.saturating_sub(proposal_time_us));
         }
         if let Some(elapsed_us) = self.overlay.get_elapsed_us(&statement, &self.context) {
             self.context.timeouts.view_slack_us = self.agreement.get_slack_us(&self.context);

@@ -10,6 +10,10 @@ use crate::{
     overlay::context::Context,
 };
 
+/// An absent proposer is skipped at once in this many views after the root's, however long they take. The first view of a
+/// mass failure can outlast `view_us`, and a third of the next proposers have failed too.
+const ABSENCE_VIEW_COUNT: u64 = 5;
+
 #[derive(Default)]
 pub struct Pacemaker {
     view: View,
@@ -116,7 +120,7 @@ impl Pacemaker {
     /// Whether the proof of the previous view suggests that the proposer is silent.
     ///
     /// A proof lists only the fastest voters, so one absence counts only if the proposer's shard is present. Faulty
-    /// aggregators can forge it, so it counts only for a moment after the root's slot, which bounds their gain.
+    /// aggregators can forge it, so it counts only for a moment or a few views after the root, which bounds their gain.
     fn is_proposer_absent(&self, proposals: &Proposals, chain: &Chain, context: &Context) -> bool {
         let tree = chain.get_tree();
         // Running validators that got a proposal cast their skip votes later than the others.
@@ -129,8 +133,9 @@ impl Pacemaker {
         let earlier_proof = skip_proof.and(tree.get_skip_proof(self.view.saturating_sub(2)));
         !signers.contains(proposer)
             && proposals.get_arrival(self.view) == Arrival::Nothing
-            && self.started_at_us
+            && (self.started_at_us
                 <= get_next_slot_us(tree.get_root().header.slot, context) + context.timeouts.view_us
+                || self.view <= tree.get_root().header.get_view() + ABSENCE_VIEW_COUNT)
             && (context.failures.get_absent().contains(proposer)
                 || earlier_proof.is_some_and(|proof| !proof.aggregate.signers.contains(proposer)))
     }

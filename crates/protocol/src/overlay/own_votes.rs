@@ -13,11 +13,11 @@ use super::{
     context::{COLLECTOR_COUNT, Context},
     outbox::Outbox,
     routes::Route,
-    transmission::Transmission,
+    transmission::{Transmission, get_fan_in_attempt},
 };
 use crate::{chain::Chain, keys::Signer, message::Message};
 
-/// From this attempt on, a vote also goes to the collectors. That is late, since each of them then hears from all voters.
+/// From this attempt on, a vote also goes to the collectors. A large set waits for [`get_fan_in_attempt`].
 const DIRECT_ATTEMPT: u32 = 3;
 /// Commit votes are repeated for this many heights above the preliminary one, and near the top.
 const REPEATED_HEIGHT_COUNT: u64 = 8;
@@ -60,11 +60,15 @@ pub fn is_repeated(statement: &Statement, chain: &Chain) -> bool {
 
 /// Returns the aggregators of `view` if the quorum may need this validator's vote, and it avoids an active combiner of its
 /// shard. The sums of a shard then overlap, so an aggregator can use only one of them, which may lack that vote.
-fn list_direct_aggregators(view: View, context: &Context) -> Vec<ValidatorIndex> {
+fn list_direct_aggregators(view: View, attempt: u32, context: &Context) -> Vec<ValidatorIndex> {
     let (config, roles) = (&context.config, context.get_roles(view));
-    let is_link_cut = roles
-        .iter_combiners(config.shard)
-        .any(|peer| context.failures.is_down(peer) && context.get_current_roles().active.contains(peer));
+    // After a mass failure, a third of all validators have an absent combiner. It may also be only on a slow link.
+    let allows_fan_in = attempt >= get_fan_in_attempt(context) - 1;
+    let is_link_cut = roles.iter_combiners(config.shard).any(|peer| {
+        context.failures.is_down(peer)
+            && context.get_current_roles().active.contains(peer)
+            && (allows_fan_in || !context.failures.get_absent().contains(peer))
+    });
     if !is_link_cut || !context.has_thin_margin() {
         return Vec::new();
     }
@@ -135,14 +139,14 @@ impl OwnVotes {
                     outbox.commit_gate.suppress_queries(block_id, roles.iter_combiners(context.config.shard));
                 }
                 outbox.send(combiners, build_vote(false));
-                let aggregators = list_direct_aggregators(view, context);
+                let aggregators = list_direct_aggregators(view, attempt, context);
                 if !aggregators.is_empty() {
                     send_confirmation(&aggregators, &statement, chain, context, outbox);
                     outbox.send(aggregators, build_vote(true));
                 }
             }
             self.hedge_count += u64::from(attempt > previous_attempt);
-            if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT {
+            if attempt > previous_attempt && attempt >= DIRECT_ATTEMPT.max(get_fan_in_attempt(context)) {
                 let collectors = context.select_fallback_peers(COLLECTOR_COUNT);
                 send_confirmation(&collectors, &statement, chain, context, outbox);
                 outbox.send(collectors, build_vote(true));

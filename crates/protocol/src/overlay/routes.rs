@@ -27,11 +27,10 @@ pub enum Route {
 }
 
 impl Route {
-    /// Returns the candidates, and how many of them a sender uses at once. Within its region, the sender itself follows
-    /// the standby candidates.
-    pub fn list_candidates(self, roles: &Roles, context: &Context) -> (Vec<ValidatorIndex>, usize) {
+    /// Returns the candidates in the order that the senders of this hop share, and how many of them a sender uses at once.
+    pub fn list_common_candidates(self, roles: &Roles, context: &Context) -> (Vec<ValidatorIndex>, usize) {
         let config = &context.config;
-        let (mut candidates, count) = match self {
+        match self {
             Self::Combiner => {
                 (roles.shards[config.shard].combiners.clone(), config.topology.get_combiner_count())
             }
@@ -59,11 +58,17 @@ impl Route {
                 candidates.reverse();
                 let others = (0..roles.regions.len()).filter(|&other| other != region);
                 candidates.extend(others.map(|other| roles.get_coordinator(other)));
-                return (candidates, 1);
+                (candidates, 1)
             }
-        };
+        }
+    }
+
+    /// Like [`Self::list_common_candidates`]. Within its region, the sender itself follows the standby candidates.
+    pub fn list_candidates(self, roles: &Roles, context: &Context) -> (Vec<ValidatorIndex>, usize) {
+        let (config, (mut candidates, count)) =
+            (&context.config, self.list_common_candidates(roles, context));
         let rank = candidates.len().min(STANDBY_COUNT + 1);
-        if self != Self::Serial
+        if !matches!(self, Self::Serial | Self::Coordinator { .. })
             && config.is_region_member(candidates[0])
             && !candidates[..rank].contains(&config.index)
         {

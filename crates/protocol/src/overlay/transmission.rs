@@ -8,6 +8,18 @@ use tiercert_types::{ValidatorIndex, View};
 
 use super::{backoff::Backoff, context::Context, outbox::Outbox, routes::Route};
 
+/// Each this many validators defer the fallbacks that connect all of them to one peer by one attempt. Their handshakes
+/// take that peer 0.1 s on an idle core.
+const VALIDATORS_PER_DEFERRED_ATTEMPT: usize = 200;
+
+/// The first attempt in which a sender may bypass its hop, by taking the role itself or by sending to a collector.
+///
+/// A stall times out at all senders at once, wherever its cause is. If they then bypass their hops, each recipient hears
+/// from all validators, and its own vote, which the quorum may need, waits behind their handshakes.
+pub fn get_fan_in_attempt(context: &Context) -> u32 {
+    1 + (context.config.topology.rule_size / VALIDATORS_PER_DEFERRED_ATTEMPT) as u32
+}
+
 #[derive(Default)]
 pub struct Transmission {
     /// The recipients that have the present content.
@@ -78,7 +90,11 @@ impl Transmission {
         let roles = if attempt == 0 { context.get_roles(view) } else { context.get_current_roles() };
         let (candidates, count) = route.list_candidates(&roles, context);
         let mut selected = context.select(&candidates, 0, usize::MAX);
-        let others = selected.split_off(count.min(selected.len()));
+        let mut others = selected.split_off(count.min(selected.len()));
+        if (1..get_fan_in_attempt(context)).contains(&self.get_attempt()) {
+            others = context.select(&route.list_common_candidates(&roles, context).0, 0, usize::MAX);
+            others.retain(|peer| !selected.contains(peer));
+        }
         if attempt > 0 && !others.is_empty() {
             let start = (attempt - 1) * count % others.len();
             selected.extend(others.iter().cycle().skip(start).take(count.min(others.len())));

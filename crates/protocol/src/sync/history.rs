@@ -15,7 +15,7 @@ use super::{
 use crate::{
     chain::{Chain, get_memory_size},
     log::Log,
-    overlay::{context::Context, outbox::Outbox},
+    overlay::{context::Context, outbox::Outbox, transmission::get_fan_in_attempt},
     repair_waits::get_fetch_us,
 };
 
@@ -135,10 +135,17 @@ impl HistoryFetcher {
             self.transfers.reset_timeouts();
             return neighbours.end_catch_up();
         }
-        if target_height <= full_height + 2 {
+        // After a stall, the merges of several heights end in any order, and nobody stores a block before the lowest has.
+        // The queries of all validators then start at once, which a large set defers like its other fallbacks.
+        let fan_in_attempt = get_fan_in_attempt(context);
+        let is_merging = fan_in_attempt > 1
+            && target_height <= chain.get_preliminary_height()
+            && chain.get_highest_saved() <= full_height;
+        if is_merging || target_height <= full_height + 2 {
             self.grace.take_if(|(height, _)| *height != full_height);
             let (_, since_us) = self.grace.get_or_insert((full_height, context.now.monotonic_us));
-            if !outbox.timers.poll(*since_us + get_fetch_us(context)) {
+            let grace_us = get_fetch_us(context) * if is_merging { fan_in_attempt.into() } else { 1 };
+            if !outbox.timers.poll(*since_us + grace_us) {
                 return;
             }
         }

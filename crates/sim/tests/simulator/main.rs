@@ -32,6 +32,7 @@ mod load;
 mod lost_logs;
 mod margin;
 mod margin_sweep;
+mod mass_failure;
 mod nonces;
 mod order;
 mod outages;

@@ -109,9 +109,7 @@ fn slow_host_that_pauses_is_soon_ready_after_a_stall_under_load() {
     });
 }
 
-/// A known issue: `journal/repetition-budget.md`.
 #[test]
-#[should_panic(expected = "misses in")]
 fn failover_beside_a_starved_host_takes_few_views() {
     run_trials(4, |trial| {
         let (mut run, starved) = start_with_starved_host(trial, 10)?;
@@ -121,7 +119,7 @@ fn failover_beside_a_starved_host_takes_few_views() {
     });
 }
 
-/// A known issue: `journal/repetition-budget.md`.
+/// A known issue: `journal/starved-failover.md`. Some seeds miss 6 s, and most miss one view.
 #[test]
 #[should_panic(expected = "misses in")]
 fn quorum_that_needs_a_starved_host_waits_only_for_its_catch_up() {
@@ -131,6 +129,7 @@ fn quorum_that_needs_a_starved_host_waits_only_for_its_catch_up() {
         apply_load(&mut run, 4)?;
         let halt_ms = measure_failover_ms(&mut run, &starved, 15)?;
         run.trial.record_figure("longest time between full blocks (ms)", halt_ms, 6000);
+        run.trial.record_figure("longest time between full blocks (ms)", halt_ms, 1500);
         run.simulation.finish()
     });
 }
