@@ -199,7 +199,7 @@ pub enum Refusal {
     Syncing,
     #[error("no upstream of this follower has accepted the transaction")]
     NoUpstream,
-    /// Only for a follower's strict batch, whose sender decides whether to skip the transaction.
+    /// Only for a follower's batch, whose sender decides whether to skip the transaction.
     #[error("the upstreams of this follower have rejected the transaction")]
     Rejected,
 }

@@ -126,6 +126,9 @@ pub struct Stream {
     open_batch: Vec<EntryId>,
     /// Whether that batch asks the upstream to end it at a rejection.
     pub is_strict: bool,
+    /// Whether the last batch has failed without a rejection, which is how a follower of release 0.5.0 may report one.
+    /// The next batch is then strict, so that skippable entries do not keep the later ones out of it.
+    needs_strict_batch: bool,
     /// Where the stream starts again after that answer.
     next_upstream: Option<usize>,
     started_at_height: Height,
@@ -153,6 +156,7 @@ impl Stream {
             answered_at: context.now,
             open_batch: Vec::new(),
             is_strict: false,
+            needs_strict_batch: false,
             next_upstream: None,
             started_at_height: context.height,
             retry_at: None,
@@ -247,6 +251,8 @@ impl Stream {
         let last_kept =
             request.entry_ids.iter().rposition(|&id| self.get_delivery(&request, id) != Delivery::Unsent);
         let Request { entry_ids, skipped, reply, .. } = request;
+        // A follower removes an entry only after a rejection.
+        let reports_rejections = reply.is_strict || self.route.get_hop_count() > 0;
         let convert_entry = |(index, entry_id)| {
             let (is_kept, is_skipped) = (Some(index) <= last_kept, skipped.contains_key(&entry_id));
             let delivery = self.find_slot(entry_id).map_or(Delivery::Accepted, |slot| {
@@ -259,7 +265,7 @@ impl Stream {
             match is_kept {
                 true if delivery == Delivery::Accepted && !is_skipped => Outcome::Accepted,
                 true => Outcome::Unknown,
-                false if is_skipped && reply.is_strict => Outcome::Refused(Refusal::Rejected),
+                false if is_skipped && reports_rejections => Outcome::Refused(Refusal::Rejected),
                 false => Outcome::Refused(refusal),
             }
         };
@@ -353,7 +359,7 @@ impl Stream {
         // A message to a peer's gateway is limited by the size of a block.
         let (max_bytes, mut byte_count) = (MAX_BATCH_BYTES.min(context.max_block_bytes), 0);
         // Otherwise each further rejection would cost a round trip.
-        let is_strict = !self.slots.get(first_index)?.is_skippable(context);
+        let is_strict = !self.slots.get(first_index)?.is_skippable(context) || self.needs_strict_batch;
         let slots = self.slots.range(first_index..).take(MAX_BATCH_LENGTH).take_while(|slot| {
             let is_first = byte_count == 0;
             byte_count += slot.entry.transaction.get_encoded_size();
@@ -415,7 +421,7 @@ impl Stream {
         });
         let answered_ids = &entry_ids[..gap.map_or(entry_ids.len(), |(index, _)| index)];
         self.answered_id = answered_ids.last().copied().unwrap_or(self.answered_id);
-        self.answered_at = context.now;
+        (self.answered_at, self.needs_strict_batch) = (context.now, false);
         let has_failed = match gap {
             Some((_, Answer::Overloaded)) => {
                 // The other upstreams feed the same blocks, and a later request may depend on a refused one.
@@ -433,8 +439,13 @@ impl Stream {
                 true
             }
             Some(_) => {
+                let is_strict = self.is_strict;
+                self.needs_strict_batch = true;
                 self.end_requests(Refusal::NoUpstream, |request| {
-                    request.failed_upstreams.insert(upstream);
+                    // The failure of skippable entries shows nothing about the requests behind them.
+                    if is_strict || request.entry_ids.iter().any(|id| entry_ids.binary_search(id).is_ok()) {
+                        request.failed_upstreams.insert(upstream);
+                    }
                     request.failed_upstreams.len() >= context.upstream_count
                 });
                 true

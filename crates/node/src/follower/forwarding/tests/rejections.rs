@@ -70,6 +70,29 @@ fn strict_request_ends_at_a_rejection_and_leaves_only_accepted_entries() {
     assert!(fixture.answer_strictly(0, &[0], &[Accepted]));
 }
 
+#[test]
+fn rejection_is_reported_to_a_follower_also_if_its_batch_is_not_strict() {
+    for (via, expected) in [("b", Outcome::Refused(Refusal::Rejected)), ("", NO_UPSTREAM)] {
+        let mut fixture = Fixture::new(1, 0..0);
+        let mut reply = fixture.submit_from(CLIENT, via, 0..1);
+        fixture.answer_batch(0, &[0], &[Rejected]);
+        assert_eq!(reply.try_recv().unwrap(), [expected]);
+    }
+}
+
+#[test]
+fn skippable_entry_that_is_refused_without_a_rejection_does_not_block_a_later_request() {
+    let mut fixture = Fixture::new(1, 0..0);
+    fixture.submit(0..1);
+    fixture.answer_batch(0, &[0], &[Unknown]);
+    fixture.advance_time(250);
+    fixture.answer_batch(0, &[0], &[Overloaded]);
+    let mut reply = fixture.submit(1..2);
+    assert!(!fixture.answer_strictly(0, &[0], &[Unavailable]));
+    assert!(fixture.answer_strictly(0, &[0, 1], &[Unknown, Accepted]));
+    assert_eq!(reply.try_recv().unwrap(), [Outcome::Accepted]);
+}
+
 /// A correct upstream with its own minimum fee.
 struct Upstream {
     rejected: BTreeSet<u32>,
