@@ -221,16 +221,21 @@ pub(super) async fn submit_batch(
     {
         submitted_length = submitted_length.max(index + 1);
     }
+    let is_refused = |result: &Result<_>| result.as_ref().is_err_and(|error| error.get_code().is_transient());
+    if let Some(Err(error)) = candidates.first()
+        && candidates.iter().all(is_refused)
+    {
+        if submitted_length == 0 {
+            return Err(error.clone());
+        }
+        // A client fails over only after an error for the whole request. After an overload it stays, to keep its order.
+        if error.get_code() != ErrorCode::Overloaded {
+            return Err(error.clone().remove_refusal());
+        }
+    }
     // A transient code states that no later transaction was passed on.
     for error in candidates[..submitted_length].iter_mut().filter_map(|result| result.as_mut().err()) {
         *error = error.clone().remove_refusal();
     }
-    let is_refused = |result: &Result<_>| result.as_ref().is_err_and(|error| error.get_code().is_transient());
-    match candidates.first() {
-        Some(Err(error)) if candidates.iter().all(is_refused) => Err(error.clone()),
-        _ => {
-            Ok(([(header::CONTENT_TYPE, "application/json")], encode_results(&api, candidates))
-                .into_response())
-        }
-    }
+    Ok(([(header::CONTENT_TYPE, "application/json")], encode_results(&api, candidates)).into_response())
 }

@@ -144,7 +144,11 @@ async fn browsers_copy_is_not_refused_after_the_original_has_ended() {
     send_outcomes(take_command(&validator).await, &[refusal; 3]);
     assert_eq!(parse_results(&copy.await.unwrap()), ["timeout", "timeout", "overloaded"]);
     validator.set_state(State::Syncing);
-    assert_eq!(parse_results(&validator.send(build_batch()).await), ["timeout", "timeout", "syncing"]);
+    validator.send(build_batch()).await.assert_error(504, "timeout");
+    validator
+        .send(set_origin(build_submission("/batch", &[&transactions[2]])))
+        .await
+        .assert_error(503, "syncing");
     for (index, status, code) in [(0, 504, "timeout"), (2, 503, "syncing")] {
         validator
             .send(set_origin(build_submission("", &transactions[index])))
