@@ -1,7 +1,7 @@
 //! Holds the unread responses whose size an application or a ceremony decides, within one limit.
 //!
-//! Invariant: a response that does not fit ends larger holders and slow ones before it is refused. So slow readers keep no
-//! other from its answer. Responses of one size never end the one that is furthest read, which therefore completes.
+//! Invariant: a response that does not fit ends larger holders and slow ones before it is refused, but no slow ones
+//! that together hold much less than its client. Responses of one size never end the one that is furthest read, which therefore completes.
 
 use std::{
     collections::BTreeMap,
@@ -54,12 +54,15 @@ impl Holder {
     }
 }
 
-/// Returns the index of the slow one of `holders` that lags most, apart from the one that is furthest read.
-fn find_slowest(holders: &[Holder], now: Instant) -> Option<usize> {
+/// Returns the index of the largest slow one of `holders`, apart from the one that is furthest read. Returns `None` unless
+/// those together hold more than half of `client_bytes`, the total of the client that needs the memory.
+fn find_slow_holder(holders: &[Holder], client_bytes: usize, now: Instant) -> Option<usize> {
     let (furthest, _) = holders.iter().enumerate().max_by_key(|(_, holder)| holder.get_read_bytes())?;
-    let lags = holders.iter().map(|holder| holder.compute_read_lag(now)).enumerate();
-    let slow = lags.filter(|&(index, lag)| index != furthest && lag > MAX_READ_LAG);
-    slow.max_by_key(|&(_, lag)| lag).map(|(index, _)| index)
+    let is_slow = |&index: &usize| index != furthest && holders[index].compute_read_lag(now) > MAX_READ_LAG;
+    let slow = Vec::from_iter((0..holders.len()).filter(is_slow));
+    let slow_bytes: usize = slow.iter().map(|&index| holders[index].byte_count).sum();
+    let get_rank = |&index: &usize| (holders[index].byte_count, holders[index].compute_read_lag(now));
+    slow.into_iter().max_by_key(get_rank).filter(|_| 2 * slow_bytes > client_bytes)
 }
 
 pub(crate) struct UnreadResponses {
@@ -117,7 +120,9 @@ impl UnreadResponses {
             let candidates = kept.iter().enumerate().filter(|(_, holder)| is_larger(holder));
             // Of equal ones this is the newest, whose end wastes the least.
             let larger = candidates.max_by_key(|(_, holder)| (totals[&holder.client], holder.byte_count));
-            let Some(index) = larger.map(|(index, _)| index).or_else(|| find_slowest(&kept, new.created_at))
+            let Some(index) = larger
+                .map(|(index, _)| index)
+                .or_else(|| find_slow_holder(&kept, totals[&new.client], new.created_at))
             else {
                 let message =
                     format!("the validator is at its limit of {} bytes of unread responses", self.max_bytes);
@@ -162,6 +167,26 @@ mod tests {
         let _new = respond(3).unwrap();
         assert_eq!(respond(4).unwrap_err().get_code(), ErrorCode::Overloaded);
         assert!(unread.collect().await.is_err() && furthest.collect().await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_readers_of_small_responses_give_way_only_if_they_hold_much_together() {
+        for (slow_count, heavy_client, expected_count) in
+            [(1, 100, 1), (1, 101, 1), (6, 100, 6), (6, 101, 6), (11, 101, 6)]
+        {
+            let responses = UnreadResponses::new(12 * MIB);
+            let respond = |client, length| {
+                responses.build_response(ClientId(client), "text/plain", vec![7; length].into())
+            };
+            let slow = Vec::from_iter((0..slow_count).map(|client| respond(client, MIB).unwrap()));
+            tokio::time::advance(2 * MAX_READ_LAG).await;
+            let mut heavy = respond(100, 6 * MIB).unwrap().into_body();
+            for _ in 0..2 {
+                heavy.frame().await.unwrap().unwrap();
+            }
+            assert_eq!(respond(heavy_client, 6 * MIB).unwrap_err().get_code(), ErrorCode::Overloaded);
+            assert_eq!(count_complete(slow).await, expected_count, "{slow_count} {heavy_client}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
