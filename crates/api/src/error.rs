@@ -220,3 +220,14 @@ impl From<QueryRejection> for ApiError {
         ErrorCode::InvalidRequest.with_message(rejection.body_text())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_after_a_submission_is_an_unknown_outcome() {
+        let error = ErrorCode::Overloaded.with_message("the queue is full").remove_refusal();
+        assert_eq!(error.get_code(), ErrorCode::Timeout);
+    }
+}

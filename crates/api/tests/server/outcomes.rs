@@ -124,7 +124,7 @@ async fn wait_outlasts_an_unknown_outcome_and_ends_without_a_refusal() {
     validator.save_block(None, &transactions[..1]);
     assert_eq!(requests.remove(0).await.unwrap().status, 200);
     validator.set_state(State::NoQuorum);
-    requests.remove(0).await.unwrap().assert_error(504, "timeout");
+    assert!(requests.remove(0).await.unwrap().assert_error(504, "timeout").contains("cannot reach a quorum"));
     validator.send(build_submission("?wait=full", &transactions[2])).await.assert_error(503, "no_quorum");
 }
 

@@ -93,6 +93,33 @@ fn skippable_entry_that_is_refused_without_a_rejection_does_not_block_a_later_re
     assert_eq!(reply.try_recv().unwrap(), [Outcome::Accepted]);
 }
 
+#[test]
+fn rejected_accepted_transaction_goes_to_each_upstream_in_turn() {
+    let mut fixture = Fixture::new(2, 0..2);
+    for upstream in [0, 1, 0, 1, 0] {
+        assert!(fixture.answer_strictly(upstream, &[0, 1], &[Rejected, Unavailable]));
+        fixture.advance_time(2000);
+    }
+    fixture.answer_batch(1, &[0, 1], &[Accepted; 2]);
+    fixture.expect_no_batch();
+}
+
+#[test]
+fn rejected_entry_that_was_never_accepted_holds_back_nothing_after_a_restart_or_an_accepted_prefix() {
+    let mut fixture = Fixture::new(1, 0..0);
+    fixture.submit(0..2);
+    fixture.answer_batch(0, &[0, 1], &[Rejected, Accepted]);
+    fixture.forwarder.restart_streams(fixture.context);
+    fixture.expect_batch(0, &[1]);
+
+    let mut fixture = Fixture::new(2, 0..1);
+    let mut reply = fixture.submit(1..3);
+    (0..2)
+        .for_each(|upstream| fixture.answer_batch(upstream, &[0, 1, 2], &[Accepted, Rejected, Unavailable]));
+    fixture.answer_batch(1, &[2], &[Accepted]);
+    assert_eq!(reply.try_recv().unwrap(), [Outcome::Unknown, Outcome::Accepted]);
+}
+
 /// A correct upstream with its own minimum fee.
 struct Upstream {
     rejected: BTreeSet<u32>,
