@@ -1,6 +1,7 @@
 //! The node's handle to the application's thread.
 
 use std::{
+    collections::HashSet,
     io,
     sync::Arc,
     thread::{self, JoinHandle},
@@ -142,6 +143,12 @@ impl Application {
         self.shared.request_added.notify_one();
         self.shared.queue_changed.notify_one();
         results
+    }
+
+    /// Frees the nonces of `ids`, which the pool must not hold. Leaves those in `ids` that a request still owns.
+    pub fn withdraw_transactions(&self, ids: &mut HashSet<Hash>) {
+        let mut queue = self.shared.check_queue.lock();
+        ids.retain(|id| !queue.mempool.withdraw_entry(id));
     }
 
     /// A query of height 0 needs a ready application, and first waits until that has executed the stored blocks. With

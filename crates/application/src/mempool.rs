@@ -201,6 +201,18 @@ impl Mempool {
         true
     }
 
+    /// For a transaction that the pool has dropped. Returns `false`, and changes nothing, while a request owns it: that
+    /// may put it into the pool again.
+    pub fn withdraw_entry(&mut self, id: &Hash) -> bool {
+        if self.owner_counts.contains_key(id) {
+            return false;
+        }
+        if let Some(entry) = self.entries.get_mut(id) {
+            (entry.is_pooled, self.has_withdrawn) = (false, true);
+        }
+        true
+    }
+
     fn is_withdrawn(&self, entry: &Entry) -> bool {
         !entry.is_pooled && !self.owner_counts.contains_key(&entry.submission.id)
     }

@@ -51,6 +51,20 @@ fn transactions_are_rechecked_until_they_are_executed_expired_or_rejected() {
 }
 
 #[test]
+fn transaction_that_the_pool_has_dropped_is_not_rechecked() {
+    let (node, mock) = start_node();
+    ["0", "1"].iter().for_each(|payload| assert!(check_payload(&node, payload).is_ok()));
+    let mut ids = [create_transaction("1").compute_id()].into();
+    node.application.withdraw_transactions(&mut ids);
+    assert!(ids.is_empty());
+    mock.take_calls();
+    store_block(&node, &[]);
+    node.wait_until_executed();
+    check_payload(&node, "1").unwrap();
+    assert_eq!(mock.take_calls(), ["FinalizeBlock 1", "Commit", "Recheck 0", "New 1"]);
+}
+
+#[test]
 fn commit_waits_for_a_late_recheck_whose_response_affects_no_other_transaction() {
     let (node, mock) =
         start_node_with(r#"{"chain_id": "test"}"#, |options, _| options.max_pending_checks = Some(2));

@@ -315,6 +315,10 @@ impl Driver<'_> {
             );
         }
         self.forwarder.poll_timers(context);
+        self.forwarder.withdraw_dropped(context.now, |ids| match &self.node.application {
+            Some(host) => host.get_application().withdraw_transactions(ids),
+            None => ids.clear(),
+        });
         let connection_limit = self.forward_limit - self.chunk_posts.len().min(self.forward_limit / 2);
         // The validator that replaces this follower sends the pool itself.
         while !self.follower.has_joined()

@@ -39,6 +39,8 @@ const MIN_STALL_BLOCK_COUNT: u64 = 6;
 const MIN_STALL_MS: u64 = 3000;
 /// The least time between two searches for timeouts.
 const SCAN_INTERVAL: Duration = Duration::from_millis(20);
+/// The least time between two searches for dropped transactions in all streams.
+const WITHDRAWAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A batch waits only for streams with a higher hop count, so followers that list each other cannot deadlock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +76,9 @@ pub struct Forwarder {
     /// The removed transactions that are final are at or below this height.
     last_final_height: Height,
     scan_at: Option<Instant>,
+    /// The transactions that a stream has dropped, until `withdraw_at` or the end of the requests that list them.
+    dropped_ids: HashSet<Hash>,
+    withdraw_at: Option<Instant>,
 }
 
 impl Forwarder {
@@ -91,6 +96,8 @@ impl Forwarder {
             evicted_ids: HashSet::new(),
             last_final_height: Height::ZERO,
             scan_at: None,
+            dropped_ids: HashSet::new(),
+            withdraw_at: None,
         };
         for (entry_id, entry) in pool.iter() {
             // ORDER: each stream is a prefix of what was accepted for its client, whoever sent it first.
@@ -160,6 +167,10 @@ impl Forwarder {
         let (stream, is_queued) = self.streams.get_mut(&key).expect("the stream was inserted");
         self.memory_bytes -= stream.get_memory_bytes();
         let result = update(stream);
+        if !stream.dropped_ids.is_empty() {
+            self.dropped_ids.extend(std::mem::take(&mut stream.dropped_ids));
+            self.withdraw_at.get_or_insert(context.now + WITHDRAWAL_INTERVAL);
+        }
         if stream.is_finished() {
             self.streams.remove(&key);
             return result;
@@ -263,9 +274,22 @@ impl Forwarder {
         }
     }
 
-    /// The time of the next [`Self::poll_timers`].
+    /// Passes the dropped transactions that no stream holds to `withdraw`. Those that it leaves are passed again later.
+    pub fn withdraw_dropped(&mut self, now: Instant, withdraw: impl FnOnce(&mut HashSet<Hash>)) {
+        if self.withdraw_at.take_if(|withdraw_at| *withdraw_at <= now).is_none() {
+            return;
+        }
+        for slot in self.streams.values().flat_map(|(stream, _)| stream.iter_slots()) {
+            self.dropped_ids.remove(&slot.entry.id);
+        }
+        withdraw(&mut self.dropped_ids);
+        self.dropped_ids.shrink_to_fit();
+        self.withdraw_at = (!self.dropped_ids.is_empty()).then_some(now + WITHDRAWAL_INTERVAL);
+    }
+
+    /// The time of the next [`Self::poll_timers`] and [`Self::withdraw_dropped`].
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.scan_at
+        self.scan_at.into_iter().chain(self.withdraw_at).min()
     }
 
     fn take_sendable_key(&mut self) -> Option<StreamKey> {

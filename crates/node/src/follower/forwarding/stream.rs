@@ -113,6 +113,8 @@ struct Request {
 
 pub struct Stream {
     pub route: Route,
+    /// The transactions that were removed while they were neither final, expired nor evicted. The caller takes them.
+    pub dropped_ids: Vec<Hash>,
     /// In order of `entry_id`.
     slots: VecDeque<Slot>,
     entry_ids: HashMap<Hash, EntryId>,
@@ -147,6 +149,7 @@ impl Stream {
     pub fn new(context: Context) -> Self {
         Self {
             route: Route::default(),
+            dropped_ids: Vec::new(),
             slots: VecDeque::new(),
             entry_ids: HashMap::new(),
             memory_bytes: STREAM_OVERHEAD_BYTES,
@@ -292,7 +295,7 @@ impl Stream {
         }
         if has_refusals {
             // ORDER: the sender of a strict entry may have accepted it, so it must not stay to be skipped.
-            self.remove_slots(|slot| {
+            self.drop_slots(|slot| {
                 let min_delivery = if slot.is_strict { Delivery::Accepted } else { Delivery::Unknown };
                 slot.delivery < min_delivery && slot.waiter_count == 0
             });
@@ -307,6 +310,11 @@ impl Stream {
     pub fn accept_all_requests(&mut self) {
         self.slots.iter_mut().for_each(|slot| slot.delivery = Delivery::Accepted);
         self.end_requests(Refusal::NoUpstream, |_| unreachable!("every entry is accepted"));
+    }
+
+    fn drop_slots(&mut self, is_dropped: impl Fn(&Slot) -> bool) {
+        self.dropped_ids.extend(self.slots.iter().filter(|slot| is_dropped(slot)).map(|slot| slot.entry.id));
+        self.remove_slots(|slot| is_dropped(slot));
     }
 
     fn remove_slots(&mut self, mut is_removed: impl FnMut(&mut Slot) -> bool) {
@@ -403,7 +411,7 @@ impl Stream {
                 let own = request.entry_ids.iter().filter_map(|id| skipped.get_key_value(id));
                 request.skipped.extend(own);
             }
-            self.remove_slots(|slot| removed_ids.contains(&slot.entry_id));
+            self.drop_slots(|slot| removed_ids.contains(&slot.entry_id));
         }
     }
 

@@ -120,6 +120,21 @@ fn rejected_entry_that_was_never_accepted_holds_back_nothing_after_a_restart_or_
     assert_eq!(reply.try_recv().unwrap(), [Outcome::Unknown, Outcome::Accepted]);
 }
 
+#[test]
+fn dropped_transaction_is_withdrawn_unless_a_stream_holds_it() {
+    let mut fixture = Fixture::new(1, 0..0);
+    fixture.submit(0..3);
+    fixture.answer_batch(0, &[0, 1, 2], &[Rejected, Rejected, Accepted]);
+    fixture.submit_from(ClientId(2), "", 1..2);
+    // The first withdrawal leaves the id, as it does while a request owns the transaction.
+    for _ in 0..2 {
+        fixture.advance_time(100);
+        let mut withdrawn_ids = HashSet::new();
+        fixture.forwarder.withdraw_dropped(fixture.context.now, |ids| withdrawn_ids = ids.clone());
+        assert_eq!(withdrawn_ids, [build_transaction(0, 4).compute_id()].into());
+    }
+}
+
 /// A correct upstream with its own minimum fee.
 struct Upstream {
     rejected: BTreeSet<u32>,
