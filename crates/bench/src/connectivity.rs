@@ -97,6 +97,16 @@ impl Connectivity {
             quorum_side_flags: quorum_side_flags.collect(),
         }
     }
+
+    /// Clears the quorum side flag of each node outside `set` that has `upstreams`, if none of those has that flag.
+    pub fn exclude_nodes_without_upstream(&mut self, upstreams: &[Vec<u32>], set: &ValidatorSet) {
+        let flags = &mut self.quorum_side_flags;
+        for (node, upstreams) in upstreams.iter().enumerate() {
+            if !upstreams.is_empty() && !set.contains(node as u32) {
+                flags[node] &= upstreams.iter().any(|&upstream| flags[upstream as usize]);
+            }
+        }
+    }
 }
 
 #[cfg(test)]

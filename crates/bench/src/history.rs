@@ -194,6 +194,12 @@ pub enum Event {
         node: u32,
         status: ApplicationStatus,
     },
+    /// A node reported this `certified_app_height` to a probe.
+    CertifiedResult {
+        app_height: u64,
+        sent_us: i64,
+        ended_us: i64,
+    },
     /// A block on this host's longest disk, or on another one if that has pruned it.
     StoredBlock(Height, Hash),
     /// One disk holds this transaction at both heights.

@@ -57,16 +57,20 @@ impl Phases {
         Self::new(recording, &list_certain_disruptions(recording))
     }
 
-    /// Also counts as halted each node whose injected clock error entitles it to refuse requests.
+    /// Also counts as halted each node whose injected clock error or delay entitles it to refuse requests.
     pub fn from_service_faults(recording: &Recording) -> Self {
         let mut disruptions = list_certain_disruptions(recording);
         for (_, fault) in recording.get_fault_parts() {
-            if fault.spec.offset_ms.is_some_and(|offset_ms| offset_ms.abs() * 1000 > MAX_CLOCK_ERROR_US) {
+            let targets = match fault.spec.offset_ms {
+                Some(offset_ms) if offset_ms.abs() * 1000 > MAX_CLOCK_ERROR_US => fault.targets.clone(),
+                _ => recording.plan.list_unready_slow_targets(&fault.spec, &fault.targets),
+            };
+            if !targets.is_empty() {
                 let span = Span {
                     start_us: fault.start_us.unwrap_or(recording.get_start_us()),
                     end_us: fault.end_us,
                 };
-                disruptions.push(Disruption { effect: Effect::Halt, span, targets: fault.targets.clone() });
+                disruptions.push(Disruption { effect: Effect::Halt, span, targets });
             }
         }
         Self::new(recording, &disruptions)
@@ -123,14 +127,10 @@ impl Phases {
         let phases = times.into_iter().map(|time_us| {
             let active = disruptions.iter().filter(|disruption| disruption.span.contains(time_us));
             let effects = active.map(|disruption| (disruption.effect, &disruption.targets[..]));
-            (
-                time_us,
-                Connectivity::compute(
-                    recording.plan.get_node_count(),
-                    recording.get_set_at(time_us),
-                    effects,
-                ),
-            )
+            let (plan, set) = (&recording.plan, recording.get_set_at(time_us));
+            let mut connectivity = Connectivity::compute(plan.get_node_count(), set, effects);
+            connectivity.exclude_nodes_without_upstream(&plan.upstreams, set);
+            (time_us, connectivity)
         });
         Self(phases.collect())
     }

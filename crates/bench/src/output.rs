@@ -318,11 +318,14 @@ fn list_fault_lines(summary: &Summary) -> Vec<String> {
         summary.unverified.iter().map(|entry| format!("UNVERIFIED {}: {}", entry.promise, entry.message)),
     );
     lines.push(format!(
-        "{} violations, {} unexpected exits, {} incomplete hosts; the last saved block is on {} disks",
+        "{} violations, {} unexpected exits, {} incomplete hosts; {}",
         summary.violations.len(),
         summary.unexpected_exits.len(),
         summary.incomplete_hosts.len(),
-        summary.saved_disk_count
+        match summary.saved_disk_count {
+            0 => "no disk was found to hold a last saved block".into(),
+            disk_count => format!("the last saved block is on {disk_count} disks"),
+        }
     ));
     lines
 }

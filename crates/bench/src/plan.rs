@@ -2,11 +2,15 @@
 //!
 //! Every host and every later analysis computes the same plan, so hosts need not coordinate.
 
-use std::ops::Range;
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    ops::Range,
+};
 
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use tiercert_types::Hash;
+use tiercert_devnet::{ClusterSpec, ValidatorSpec};
+use tiercert_types::{Hash, Level};
 
 use crate::{
     error::InputError,
@@ -31,6 +35,8 @@ pub(crate) struct Plan {
     pub regions: Vec<Vec<u32>>,
     /// Those of the validators, and then of the followers.
     pub placements: Vec<Placement>,
+    /// By node, the validators through which it follows the chain while it is no member. Those of the genesis have none.
+    pub upstreams: Vec<Vec<u32>>,
     pub observers: Vec<Observer>,
     /// One for each occurrence of the scenario's faults, followed by the inner cuts of each staggered partition.
     pub faults: Vec<PlannedFault>,
@@ -74,10 +80,19 @@ impl Plan {
     pub fn new(scenario: Scenario, hosts: Vec<Host>) -> Result<Self, InputError> {
         let (rosters, mut regions) = (scenario.plan_rosters(), vec![Vec::new(); scenario.regions.len()]);
         (0..).zip(&rosters.regions).for_each(|(node, &region)| regions[region].push(node));
-        let mut plan =
-            Self { scenario, hosts, rosters, regions, placements: vec![], observers: vec![], faults: vec![] };
+        let mut plan = Self {
+            scenario,
+            hosts,
+            rosters,
+            regions,
+            placements: vec![],
+            upstreams: vec![],
+            observers: vec![],
+            faults: vec![],
+        };
         plan.place_validators()?;
         plan.place_followers();
+        plan.select_upstreams();
         plan.draw_observers();
         plan.draw_targets()?;
         plan.split_staggered_partitions();
@@ -153,6 +168,15 @@ impl Plan {
         if is_injected { convert_to_us(self.scenario.get_delay_ms(region, other) / 1e3) } else { 0 }
     }
 
+    /// Returns those of `targets` that `fault` delays by the whole bound on staleness, so that they cannot be ready. A
+    /// follower sends nothing that `slow` delays.
+    pub fn list_unready_slow_targets(&self, fault: &Fault, targets: &[u32]) -> Vec<u32> {
+        let bound_ms = self.scenario.compute_staleness_bound_us(Level::Preliminary) as u64 / 1000;
+        let is_unready =
+            |node: &u32| fault.delay_ms >= Some(bound_ms) && self.iter_validators().contains(node);
+        targets.iter().copied().filter(is_unready).collect()
+    }
+
     /// Returns a generator that depends only on the scenario's seed, `purpose` and `index`.
     pub fn create_generator(&self, purpose: &str, index: usize) -> ChaCha8Rng {
         let (seed, index) = (self.scenario.seed.to_be_bytes(), (index as u64).to_be_bytes());
@@ -198,6 +222,27 @@ impl Plan {
             let upstream = self.get_placement(members[offset / self.regions.len() % members.len()]);
             self.placements.push(Placement { host: upstream.client_host, ..upstream });
         }
+    }
+
+    /// Lets [`ClusterSpec`] select them as it does for the configurations, with the indices of the nodes as their URLs.
+    fn select_upstreams(&mut self) {
+        let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+        let validators = self.rosters.regions.iter().map(|region| ValidatorSpec {
+            region: region.to_string(),
+            peer_address: String::new(),
+            listen_address: address,
+            api_address: address,
+            faults: Default::default(),
+            upstreams: Vec::new(),
+        });
+        let mut spec = ClusterSpec::new(validators.collect());
+        let urls = Vec::from_iter((0..self.get_node_count()).map(|node| node.to_string()));
+        spec.set_rosters(self.rosters.members.clone(), &urls);
+        spec.add_followers(self.iter_followers().map(|_| address), &urls);
+        let list_upstreams = |node| {
+            spec.iter_followed_urls(node).map(|url| url.parse().expect("each URL is an index")).collect()
+        };
+        self.upstreams = (0..urls.len() as u32).map(list_upstreams).collect();
     }
 
     fn draw_observers(&mut self) {

@@ -12,6 +12,7 @@ fn compute_full_p99_ms(rounds: &[Round]) -> Option<f64> {
     Percentiles::compute(rounds.iter().map(|round| round.latency_ms.full)).p99
 }
 
+/// Returns `None` unless there are rounds on both sides of the first disturbance.
 pub(super) fn summarize_disturbance(plan: &Plan, rounds: &[Round]) -> Option<Disturbance> {
     let scenario = &plan.scenario;
     let (start_s, interval_s) =
@@ -19,6 +20,9 @@ pub(super) fn summarize_disturbance(plan: &Plan, rounds: &[Round]) -> Option<Dis
     let find_index = |time_s: f64| rounds.partition_point(|round| round.time_s < time_s);
     // The last round before the start may still be in progress at it.
     let (before, after) = rounds.split_at(find_index(start_s - interval_s));
+    if before.is_empty() || find_index(start_s) == rounds.len() {
+        return None;
+    }
     let full_p99_before_ms = compute_full_p99_ms(before);
     let faults = (plan.faults.iter()).filter_map(|fault| {
         Some((convert_to_seconds(fault.start_us?), fault.end_us.map(convert_to_seconds)))

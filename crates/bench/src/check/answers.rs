@@ -11,7 +11,6 @@ use crate::{
     history::{Event, FinalTransaction, Outcome, Probe, Request},
     recording::Recording,
     scenario::{FaultKind, Scenario},
-    time::convert_to_us,
 };
 
 /// The clock error with which a validator may still be ready, with some slack.
@@ -25,19 +24,13 @@ pub(crate) fn is_level_bounded(scenario: &Scenario, level: Level) -> bool {
 /// Returns how long a ready validator may lack a certificate at `level` that a client has, as `docs/promises.md`
 /// defines it: by default 3 s at level preliminary, and 4.2 s at the others.
 pub(super) fn get_staleness_limit_us(scenario: &Scenario, level: Level) -> i64 {
-    if is_level_bounded(scenario, level) { compute_bound_us(scenario, level) } else { i64::MAX }
-}
-
-fn compute_bound_us(scenario: &Scenario, level: Level) -> i64 {
-    let delays_ms = 8.0 * scenario.parameters.max_delay_ms as f64;
-    let grace_ms = scenario.block_interval_ms.max(500) as f64 + (delays_ms + 1300.0).max(2500.0);
-    convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
+    if is_level_bounded(scenario, level) { scenario.compute_staleness_bound_us(level) } else { i64::MAX }
 }
 
 /// Returns that limit for `node` at `time_us`. One that is or has just been a follower has that of level saved.
 pub(super) fn get_node_limit_us(recording: &Recording, node: u32, level: Level, time_us: i64) -> i64 {
     let scenario = &recording.plan.scenario;
-    let follower_limit_us = compute_bound_us(scenario, Level::Saved);
+    let follower_limit_us = scenario.compute_staleness_bound_us(Level::Saved);
     let is_member = recording.is_member_during(node, &(time_us.saturating_sub(follower_limit_us)..time_us));
     let limit_us = get_staleness_limit_us(scenario, level);
     let limit_us = if is_member { limit_us } else { limit_us.max(follower_limit_us) };

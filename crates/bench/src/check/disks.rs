@@ -46,7 +46,10 @@ impl SavedDisks {
         let set = recording.get_set(epoch);
         Self {
             height,
-            holder_count: set.iter_nodes().filter(|node| holds_height.get(node) == Some(&true)).count(),
+            holder_count: set
+                .iter_nodes()
+                .filter(|node| height > 0 && holds_height.get(node) == Some(&true))
+                .count(),
             unaudited_count: set.iter_nodes().filter(|node| !holds_height.contains_key(node)).count(),
             required_count: if height == 0 { 0 } else { set.get_fault_bound() + 1 },
         }

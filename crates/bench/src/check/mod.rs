@@ -19,7 +19,7 @@
 //! | `damage_disk` | Store votes for the blocks that it damaged, unless their validator knows of the damage. That disk is not among the f+1 |
 //! | A step of a host's clock, or of its correction beyond the error bounds, such as a late first one | From the lower of the two clock readings on, whatever the size of the steps could explain. No limit is met |
 //! | Such steps of over 1 s in all, on any two hosts | From then on, refusals, halts, the times of slots and stale answers. P5 is then unverified. P4 is still judged |
-//! | At the end, a fault that keeps a node from a quorum or gives it a wrong clock | Its results, and its catch-up unless it had the time of a halt for that |
+//! | At the end, a fault that keeps a node from a quorum or from all its upstreams, gives it a wrong clock, or delays it by the bound on staleness | Its results, and its catch-up unless it had the time of a halt for that. Results that stopped earlier are still unverified |
 //! | An unsynchronized host | Blocks that its observers see before their slots. P3 is then unverified |
 //! | An emulated link with over 10% loss, or over 1 s of `extra_delay_ms` | Halts, as if the link were cut |
 //! | An incomplete host | Halts after the end of its first history, as if its validators were down |

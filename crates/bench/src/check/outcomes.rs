@@ -1,12 +1,12 @@
 //! Whatever a scenario schedules has an outcome. A fault, a catch-up, a change or a result without one is unverified,
 //! since a record that ends cannot tell "never" from "later".
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use tiercert_report::results::Violation;
-use tiercert_types::Epoch;
+use tiercert_types::{Epoch, Level, MAX_UNCERTIFIED_COUNT};
 
-use super::{availability::get_stall_limit_us, violations::format_time};
+use super::{answers::get_staleness_limit_us, availability::get_stall_limit_us, violations::format_time};
 use crate::{
     history::{Event, Outcome, Request},
     outages::{Phases, Span},
@@ -20,7 +20,7 @@ pub(super) fn iter_missing_outcomes(recording: &Recording) -> impl Iterator<Item
     let messages = (iter_unapplied_faults(recording))
         .chain(list_missing_catch_ups(recording))
         .chain(iter_unfinished_changes(recording))
-        .chain(find_missing_results(recording));
+        .chain(find_missing_results(recording).or_else(|| find_stalled_results(recording)));
     messages.map(|message| Violation { promise: "availability".into(), message })
 }
 
@@ -35,11 +35,13 @@ fn describe_fault(recording: &Recording, fault: &PlannedFault) -> String {
     format!("the {} at {}", fault.spec.kind, format_time(fault.start_us.unwrap_or(recording.get_start_us())))
 }
 
-/// Describes each fault that did not start, or whose `role` had no holder.
+/// Describes each fault that did not start, or whose `role` had no holder, or whose `fraction` selected no node. A
+/// fraction of the whole run, such as 2% offline, describes the cluster, and a sweep may round it to 0 at a small size.
 fn iter_unapplied_faults(recording: &Recording) -> impl Iterator<Item = String> {
     recording.plan.faults.iter().enumerate().filter_map(|(index, planned)| {
         let target = &planned.spec.target;
         let needs_targets = !planned.targets.is_empty()
+            || (target.fraction > Some(0.0) && planned.start_us.or(planned.end_us).is_some())
             || (target.role.is_some()
                 && target.get_size(0, recording.plan.rosters.get_reference_size(target)) > 0);
         let is_applied =
@@ -136,5 +138,33 @@ fn find_missing_results(recording: &Recording) -> Option<String> {
     }
     (proof_count > 0 && !has_result).then(|| {
         format!("none of {proof_count} final transactions got a certified result before its deadline")
+    })
+}
+
+/// Describes a last certified result that [`MAX_UNCERTIFIED_COUNT`] saved blocks followed. Those show that a quorum ran, so
+/// no fault at the end of the run excuses it.
+fn find_stalled_results(recording: &Recording) -> Option<String> {
+    let readings = Vec::from_iter(recording.iter_events().filter_map(|(_, event)| match *event {
+        Event::CertifiedResult { app_height, sent_us, ended_us } => Some((app_height, sent_us, ended_us)),
+        _ => None,
+    }));
+    let (app_height, end_us, _) = *readings.iter().max()?;
+    let start_us =
+        readings.iter().filter(|reading| reading.0 == app_height).map(|reading| reading.2).min()?;
+    let mut saved_times_us = BTreeMap::new();
+    for observation in recording.iter_observations().filter(|observation| observation.level == Level::Saved) {
+        let first_us = saved_times_us.entry(observation.finality.header.height).or_insert(i64::MAX);
+        *first_us = observation.time_us.min(*first_us);
+    }
+    saved_times_us.retain(|_, time_us| (start_us..end_us).contains(time_us));
+    let (block_count, last_us) = (saved_times_us.len() as u64, *saved_times_us.values().max()?);
+    // With a short interval, a result may take that many blocks.
+    let min_duration_us = get_staleness_limit_us(&recording.plan.scenario, Level::Preliminary);
+    (block_count >= MAX_UNCERTIFIED_COUNT && last_us.saturating_sub(start_us) > min_duration_us).then(|| {
+        let [start, end] = [start_us, last_us].map(format_time);
+        format!(
+            "no result after app_height {app_height} was certified, although {block_count} blocks were saved from \
+             {start} to {end}, so the applications were not seen to agree"
+        )
     })
 }

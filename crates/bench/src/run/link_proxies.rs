@@ -26,9 +26,11 @@ use tokio::{
 use super::context::start_runtime;
 use crate::plan::Plan;
 
-/// A proxy listens on this address plus 65,536 times the region of its clients, plus the index of its target. A host that
+/// A proxy listens on this address plus 65,536 times the index of its subnet, plus the index of its target. A host that
 /// rejoins a run thus gets the addresses that its configurations name.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 0);
+/// The subnets from there to the end of the loopback network.
+const SUBNET_COUNT: usize = 192;
 /// Their product is the most bytes in flight in one direction of a connection.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
 const MAX_CHUNK_COUNT: usize = 512;
@@ -61,8 +63,7 @@ pub(super) fn start_link_proxies(
         if delay.is_zero() {
             continue;
         }
-        let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + ((region as u32) << 16) + target);
-        let address = SocketAddr::from((ip, port));
+        let address = SocketAddr::from((compute_proxy_address(plan, host, region, target), port));
         let listener = (runtime.block_on(TcpListener::bind(address)))
             .with_context(|| format!("cannot bind {address} for the delay to node {target}"))?;
         runtime.spawn(accept_connections(listener, api_addresses[target as usize].clone(), delay));
@@ -70,6 +71,12 @@ pub(super) fn start_link_proxies(
         spec.proxy_urls.entry(region_name).or_default().insert(url, format!("http://{address}"));
     }
     Ok(runtime)
+}
+
+/// Each host of a hosts file has one region, and may share its machine and ports with others. So it gets its own subnet.
+fn compute_proxy_address(plan: &Plan, host: usize, region: usize, target: u32) -> Ipv4Addr {
+    let subnet_index = if plan.hosts.is_empty() { region } else { host } % SUBNET_COUNT;
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + ((subnet_index as u32) << 16) + target)
 }
 
 async fn accept_connections(listener: TcpListener, target_address: String, delay: Duration) {
@@ -122,5 +129,25 @@ async fn relay_bytes(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf, dela
     tokio::select! {
         () = read_chunks => {}
         () = write_chunks => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{hosts::Host, scenario::Scenario};
+
+    #[test]
+    fn hosts_of_one_region_have_distinct_loopback_addresses() {
+        let create_host = |region: &str| Host {
+            address: "localhost".into(),
+            region: region.into(),
+            clients: true,
+            base_port: 8000,
+        };
+        let scenario = Scenario::parse("validators = 4\nfollowers = 6", &[]).unwrap();
+        let plan = Plan::new(scenario, ["a", "b", "c", "a"].map(create_host).into()).unwrap();
+        let addresses = [0, 3, 999].map(|host| compute_proxy_address(&plan, host, 0, 2));
+        assert!(addresses[0] != addresses[1] && addresses.iter().all(Ipv4Addr::is_loopback));
     }
 }

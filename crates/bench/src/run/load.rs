@@ -17,7 +17,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::Rng;
-use tiercert_client::{Client, Error, Failure, Height, Options};
+use tiercert_client::{Client, EndpointError, Error, Failure, Height, Options};
 use tiercert_types::{Hash, Level, SUCCESS_CODE, Transaction, TransactionProof};
 use tokio::{
     runtime::Runtime,
@@ -55,6 +55,8 @@ const EXECUTION_MARGIN_US: i64 = 2_000_000;
 /// A generator asks for at most this many nonces at once, so that a halt causes no flood of queries.
 const MAX_RECOVERY_COUNT: usize = 16;
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// While a result is pending, a sender checks at this interval whether its nodes are down.
+const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Some transactions of one generator, and the time before which it gets no others.
 type Batch = (Vec<ScheduledTransaction>, i64);
@@ -173,6 +175,19 @@ impl Generator {
         regions.flatten().map(move |other| plan.find_neighbor(plan.regions[other][0], entry as usize))
     }
 
+    /// Iterates over the entry validators that a sender of `entry` tries in turn: some of its region, then the remote ones.
+    fn iter_failover_entries(&self, entry: u32) -> impl Iterator<Item = u32> {
+        let neighbors = (0..3).map(move |step| self.context.plan.find_neighbor(entry, step));
+        neighbors
+            .chain(self.iter_remote_entries(entry))
+            .map(|validator| self.context.replace_leaver(validator))
+    }
+
+    /// Repeats [`Self::iter_failover_entries`] without an end.
+    fn cycle_failover_entries(&self, entry: u32) -> impl Iterator<Item = u32> {
+        std::iter::repeat(entry).flat_map(|entry| self.iter_failover_entries(entry))
+    }
+
     async fn dispatch_transactions(self: Arc<Self>, mut batches: mpsc::Receiver<Batch>) {
         let (end_us, mut is_measuring) = (convert_to_us(self.context.plan.scenario.duration_s), true);
         while let Some((batch, batch_end_us)) = batches.recv().await {
@@ -214,17 +229,18 @@ impl Generator {
             let (generator, transaction) = (self.clone(), transaction.clone());
             tokio::spawn(async move {
                 generator.context.sleep_until(time_us + delay_us).await;
-                let (outcome, _) = generator
+                let (outcome, ..) = generator
                     .resolve_outcome(&transaction, ordinal, other_entry, time_us + delay_us, true)
                     .await;
                 generator.context.recorder.record(Event::Duplicate(ordinal, outcome));
             });
         }
-        let (outcome, is_unseen) = self.resolve_outcome(&transaction, ordinal, entry, time_us, false).await;
+        let (outcome, is_unseen, failover_count) =
+            self.resolve_outcome(&transaction, ordinal, entry, time_us, false).await;
         context.recorder.record(Event::Transaction(ordinal, outcome));
         let code = match outcome {
             Outcome::Proven(_, height, _) if context.plan.scenario.application.is_some() => {
-                self.await_result(&transaction, ordinal, entry, time_us, height).await
+                self.await_result(&transaction, ordinal, entry, failover_count, time_us, height).await
             }
             _ => None,
         };
@@ -247,8 +263,8 @@ impl Generator {
         let _permit = self.recovery_permits.acquire().await;
         let accounts = self.context.accounts.as_ref().expect("only a load of transfers has senders");
         let query = accounts.build_query(&sender);
-        loop {
-            let (client, _) = self.get_client(self.context.replace_leaver(entry));
+        for validator in self.cycle_failover_entries(entry) {
+            let (client, _) = self.get_client(validator);
             let response = client.query_application(&query).await.ok();
             if let Some(nonce) = response.and_then(|served| parse_nonce(&served.value)) {
                 return accounts.restore_sender(sender, nonce);
@@ -257,26 +273,36 @@ impl Generator {
         }
     }
 
-    /// Records the verified result of a transaction in the block at `height`, and returns its code.
+    /// Records the verified result of a transaction in the block at `height`, and returns its code. It starts at the
+    /// entry that served the proof, after `failover_count` others, and fails over as a submission does.
     async fn await_result(
         &self,
         transaction: &Transaction,
         ordinal: u64,
         entry: u32,
+        failover_count: usize,
         time_us: i64,
         height: Height,
     ) -> Option<u32> {
-        let (context, (client, _)) = (&self.context, self.get_client(self.context.replace_leaver(entry)));
-        let id = transaction.compute_id();
-        let code = client
-            .wait_for_result(&id, height, Level::Full, self.get_time_left(time_us))
-            .await
-            .ok()?
-            .value
-            .result
-            .code;
-        context.recorder.record(Event::Executed(ordinal, self.measure_latency(time_us), code));
-        Some(code)
+        let (plan, id) = (&self.context.plan, transaction.compute_id());
+        let region = plan.get_placement(entry).region;
+        for validator in self.cycle_failover_entries(entry).skip(failover_count) {
+            let (client, endpoints) = self.get_client(validator);
+            let request_delay_us = plan.get_client_delay_us(region, validator);
+            pay_delay(request_delay_us).await;
+            let served = tokio::select! {
+                result = client.wait_for_result(&id, height, Level::Full, self.get_time_left(time_us)) => result.ok()?,
+                () = wait_until_down(client) => continue,
+            };
+            pay_delay(
+                2 * plan.get_client_delay_us(region, endpoints[served.endpoint_index]) - request_delay_us,
+            )
+            .await;
+            let code = served.value.result.code;
+            self.context.recorder.record(Event::Executed(ordinal, self.measure_latency(time_us), code));
+            return Some(code);
+        }
+        None
     }
 
     fn get_time_left(&self, scheduled_us: i64) -> Duration {
@@ -288,7 +314,8 @@ impl Generator {
         u32::try_from((self.context.get_time_us() - scheduled_us).max(0) / 100).unwrap_or(u32::MAX)
     }
 
-    /// Also returns whether no node can hold the transaction, because each one answered with 429.
+    /// Also returns whether no node can hold the transaction, because each one answered with 429, and the number of
+    /// entries that failed before a proof.
     async fn resolve_outcome(
         &self,
         transaction: &Transaction,
@@ -296,28 +323,28 @@ impl Generator {
         entry: u32,
         time_us: i64,
         is_duplicate: bool,
-    ) -> (Outcome, bool) {
+    ) -> (Outcome, bool, usize) {
         let (context, time_left) = (&self.context, self.get_time_left(time_us));
         if time_left.is_zero() {
-            return (Outcome::TimedOut, false);
+            return (Outcome::TimedOut, false, 0);
         }
         match timeout(time_left, self.submit_with_failover(transaction, entry)).await {
-            Ok(Ok(TransactionProof { index, finality, .. })) => {
+            Ok(Ok((TransactionProof { index, finality, .. }, failover_count))) => {
                 let (latency, height) = (self.measure_latency(time_us), finality.header.height);
                 if self.proven_blocks.lock().insert((height, finality.block_hash)) {
                     context.recorder.record(Event::ProvenBlock(height, finality.block_hash));
                     context.add_final_transaction(height, transaction);
                 }
-                (Outcome::Proven(latency, height, index), false)
+                (Outcome::Proven(latency, height, index), false, failover_count)
             }
             Ok(Err(reasons)) if reasons.iter().all(|(_, reason)| reason != TIMEOUT_REASON) => {
                 let (time_us, expires_us) = (context.get_time_us(), context.get_expiry_us(transaction));
                 let is_unseen = reasons.iter().all(|(_, reason)| reason == OVERLOAD_REASON);
                 let refusal = Refusal { ordinal, is_duplicate, time_us, expires_us, reasons };
                 context.recorder.record(Event::Refusal(Box::new(refusal)));
-                (Outcome::Refused, is_unseen)
+                (Outcome::Refused, is_unseen, 0)
             }
-            Ok(Err(_)) | Err(_) => (Outcome::TimedOut, false),
+            Ok(Err(_)) | Err(_) => (Outcome::TimedOut, false, 0),
         }
     }
 
@@ -328,14 +355,11 @@ impl Generator {
         &self,
         transaction: &Transaction,
         entry: u32,
-    ) -> Result<TransactionProof, Vec<(u32, String)>> {
+    ) -> Result<(TransactionProof, usize), Vec<(u32, String)>> {
         let plan = &self.context.plan;
         let region = plan.get_placement(entry).region;
         let mut reasons = Vec::new();
-        for validator in
-            (0..3).map(|step| plan.find_neighbor(entry, step)).chain(self.iter_remote_entries(entry))
-        {
-            let validator = self.context.replace_leaver(validator);
+        for (failover_count, validator) in self.iter_failover_entries(entry).enumerate() {
             let (client, endpoints) = self.get_client(validator);
             let request_delay_us = plan.get_client_delay_us(region, validator);
             pay_delay(request_delay_us).await;
@@ -343,7 +367,7 @@ impl Generator {
             let responder = result.as_ref().map_or(validator, |served| endpoints[served.endpoint_index]);
             pay_delay(2 * plan.get_client_delay_us(region, responder) - request_delay_us).await;
             let errors = match result {
-                Ok(served) => return Ok(served.value),
+                Ok(served) => return Ok((served.value, failover_count)),
                 Err(Error::Endpoints(errors)) => errors,
                 Err(error) => unreachable!("the scenario limits the payload size: {error}"),
             };
@@ -353,12 +377,27 @@ impl Generator {
                     .iter()
                     .map(|error| (endpoints[error.endpoint_index], get_reason(&error.failure).into())),
             );
-            let mut codes = errors.iter().filter_map(|error| error.failure.get_code());
-            if codes.any(|code| code != "syncing") {
+            if !are_endpoints_down(&errors) {
                 break;
             }
         }
         Err(reasons)
+    }
+}
+
+/// Whether each endpoint gave no answer, or is catching up.
+fn are_endpoints_down(errors: &[EndpointError]) -> bool {
+    errors.iter().filter_map(|error| error.failure.get_code()).all(|code| code == "syncing")
+}
+
+async fn wait_until_down(client: &Client) {
+    loop {
+        sleep(LIVENESS_CHECK_INTERVAL).await;
+        if let Err(Error::Endpoints(errors)) = client.get_latest_finality(Level::Full).await
+            && are_endpoints_down(&errors)
+        {
+            return;
+        }
     }
 }
 

@@ -189,7 +189,8 @@ impl Endpoint {
         }
     }
 
-    /// Records the first status with a diverged application, which a restart could hide from the reading at the end.
+    /// Records each `certified_app_height`, and the first status with a diverged application. An outage or a restart could
+    /// hide either from the reading at the end.
     async fn probe_divergence(self: Arc<Self>) {
         loop {
             self.sleep_randomly().await;
@@ -197,9 +198,11 @@ impl Endpoint {
                 let response = send_request(self.client.get(self.get_url("status"))).await.ok()?;
                 response.json::<Status>().await.ok()?.application
             };
-            if let Ok(Some(status)) = timeout(REQUEST_TIMEOUT, fetch_status).await
-                && status.state == ApplicationState::Diverged
-            {
+            let sent_us = self.context.get_time_us();
+            let Ok(Some(status)) = timeout(REQUEST_TIMEOUT, fetch_status).await else { continue };
+            let (app_height, ended_us) = (status.certified_app_height, self.context.get_time_us());
+            self.context.recorder.record(Event::CertifiedResult { app_height, sent_us, ended_us });
+            if status.state == ApplicationState::Diverged {
                 return self.context.recorder.record(Event::Application { node: self.validator, status });
             }
         }

@@ -360,6 +360,7 @@ impl<'a> Timeline<'a> {
         self.validators.active_faults.iter().any(|(&fault, targets)| {
             let planned = &self.context.plan.faults[fault];
             let prevents_service = planned.spec.kind.halts_process()
+                || !self.context.plan.list_unready_slow_targets(&planned.spec, &[validator]).is_empty()
                 || (planned.spec.kind == FaultKind::ClockSkew && self.validators.has_wrong_clock(validator));
             prevents_service
                 && planned.start_us <= time_us

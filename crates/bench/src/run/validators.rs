@@ -92,19 +92,32 @@ impl Validators {
 
     /// Returns the local nodes that no fault entitles to refuse requests.
     pub fn list_serving(&self) -> Vec<u32> {
-        let flags = self.compute_connectivity().quorum_side_flags;
-        self.select_local(|node| flags[node as usize] && !self.has_wrong_clock(node))
+        let slow_nodes = self
+            .iter_active()
+            .flat_map(|(fault, targets)| self.plan.list_unready_slow_targets(fault, targets));
+        let mut connectivity = self.compute_connectivity_without(slow_nodes.collect());
+        let skewed = self.iter_active().filter(|(fault, _)| fault.kind == FaultKind::ClockSkew);
+        for &node in skewed.flat_map(|(_, targets)| targets) {
+            connectivity.quorum_side_flags[node as usize] &= !self.has_wrong_clock(node);
+        }
+        connectivity
+            .exclude_nodes_without_upstream(&self.plan.upstreams, self.membership.lock().get_latest_set());
+        self.select_local(|node| connectivity.quorum_side_flags[node as usize])
     }
 
     /// Applies the active faults, and the exits on this host.
     pub fn compute_connectivity(&self) -> Connectivity {
-        let exited = self.select_local(|validator| self.cluster.get_pid(validator).is_none());
+        self.compute_connectivity_without(Vec::new())
+    }
+
+    fn compute_connectivity_without(&self, mut halted_nodes: Vec<u32>) -> Connectivity {
+        halted_nodes.extend(self.select_local(|validator| self.cluster.get_pid(validator).is_none()));
         let effects =
             self.iter_active().filter_map(|(fault, targets)| Some((Effect::from_fault(fault)?, targets)));
         Connectivity::compute(
             self.plan.get_node_count(),
             self.membership.lock().get_latest_set(),
-            effects.chain([(Effect::Halt, &exited[..])]),
+            effects.chain([(Effect::Halt, &halted_nodes[..])]),
         )
     }
 

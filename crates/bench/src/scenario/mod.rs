@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tiercert_devnet::{ApplicationSpec, ClusterSpec, Link};
-use tiercert_types::{Parameters, development::CombineMode};
+use tiercert_types::{Level, Parameters, development::CombineMode};
 
 use self::network::{NetworkChange, is_link_between};
 use crate::time::{convert_to_seconds, convert_to_us};
@@ -163,6 +163,13 @@ impl Scenario {
     /// Returns the number of nodes without keys: the followers, and then the archives.
     pub(crate) fn count_keyless_nodes(&self) -> usize {
         self.followers + self.archives
+    }
+
+    /// Returns the bound of `docs/promises.md` on the staleness of a ready validator at `level`.
+    pub(crate) fn compute_staleness_bound_us(&self, level: Level) -> i64 {
+        let delays_ms = 8.0 * self.parameters.max_delay_ms as f64;
+        let grace_ms = self.block_interval_ms.max(500) as f64 + (delays_ms + 1300.0).max(2500.0);
+        convert_to_us((grace_ms + if level == Level::Preliminary { 0.0 } else { delays_ms }) / 1e3)
     }
 
     /// Returns the application without its ports.

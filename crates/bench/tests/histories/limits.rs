@@ -359,3 +359,20 @@ fn late_and_unrecorded_rounds_of_subscribers_are_timeouts() {
         assert!(format_summary(&run.summarize()).contains(&expected_text));
     }
 }
+
+#[test]
+fn disturbance_needs_rounds_on_both_sides() {
+    for (at_s, has_disturbance) in [(0.5, false), (1.0, true), (1.9, false)] {
+        let mut run = Run::new();
+        run.override_scenario(&[&format!("faults.0.at_s={at_s}")]);
+        assert_eq!(run.summarize().disturbance.is_some(), has_disturbance, "{at_s} s");
+    }
+}
+
+#[test]
+fn run_without_a_saved_block_counts_no_disk() {
+    let mut run = Run::new();
+    run.remove_observations(|_| true);
+    assert_eq!(run.summarize().saved_disk_count, 0);
+    assert!(format_summary(&run.summarize()).contains("no disk was found to hold a last saved block"));
+}

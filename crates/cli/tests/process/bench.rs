@@ -252,6 +252,9 @@ fn disks_hold_the_saved_blocks_after_the_harness_is_killed() {
     let bench = Bench::new("");
     let process = bench.start("--set duration_s=100");
     bench.wait_until_measuring("history-0-0.jsonl.gz");
+    let is_saved =
+        |event: &Event| matches!(event, Event::Observation(other) if other.finality.saved.is_some());
+    wait_for("a saved block", || bench.read_events("history-0-0.jsonl.gz").into_iter().find(is_saved));
     drop(process);
     // The audit fails while a dying validator still holds its lock.
     wait_for("the audit", || {
