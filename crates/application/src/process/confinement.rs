@@ -161,6 +161,8 @@ fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<Path
 /// Returns the locations of the paths that `words` refer to, and of their ancestors.
 fn list_named_paths(words: &[String]) -> BTreeSet<PathBuf> {
     let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
+    // A word may be a shell script.
+    let parts = parts.flat_map(|part| part.split([';', '&', '|', '"', '\'', '\n']).chain([part]));
     let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
     // The last component is never resolved, because the application may have made it a link to a backup.
     let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
@@ -339,6 +341,7 @@ mod tests {
         let [keys, state_directory, empty] =
             ["etc/keys", "state", "etc/empty"].map(|name| root.path().join(name));
         [&keys, &state_directory, &empty].into_iter().for_each(|path| fs::create_dir_all(path).unwrap());
+        std::os::unix::fs::symlink(&empty, root.path().join("link")).unwrap();
         let [key, resolver, new] =
             ["keys/vote.key", "resolv.conf", "new"].map(|name| root.path().join("etc").join(name));
         [&key, &resolver].into_iter().for_each(|path| fs::write(path, "").unwrap());
@@ -366,6 +369,13 @@ mod tests {
     fn empty_directory_beside_the_nodes_is_private_unless_the_command_names_it() {
         assert!(!can_read_later_file("etc/empty/control.token", "state"));
         assert!(can_read_later_file("etc/empty/cache", "etc/empty"));
+        assert!(can_read_later_file("etc/empty/cache", "etc/empty; exec application"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the child cannot read the link's target")]
+    fn child_reads_an_empty_directory_that_the_command_names_by_a_link() {
+        assert!(can_read_later_file("etc/empty/cache", "link"), "the child cannot read the link's target");
     }
 
     #[test]
