@@ -15,6 +15,9 @@ const UPDATE_INTERVAL_US: u64 = 100_000;
 const MIN_BYTES_PER_SECOND: u64 = 200_000;
 /// The stripes with their parity, and the missing blocks, need a link of this many times the limit.
 const LINK_FACTOR: u64 = 6;
+/// The wait for one lost block causes reports for up to this long, so until then the limit is this part of the rate.
+const BRIEF_REPORT_US: u64 = 2_500_000;
+const BRIEF_LINK_FACTOR: u64 = 2;
 /// After the reports, the limit doubles in about half of the time that they lasted, within these bounds. So a brief lag costs
 /// little, and a slow link is exceeded by little.
 const MIN_DOUBLING_US: u64 = 500_000;
@@ -61,7 +64,8 @@ impl SlackLimit {
         let rate = if let Some(slow_rate) = self.find_slow_rate(context) {
             let is_recurring = now_us < std::mem::replace(&mut self.slow_at_us, now_us) + RECURRENCE_US;
             self.slow_us = elapsed_us + if is_recurring { self.slow_us } else { 0 };
-            Some((slow_rate / LINK_FACTOR).max(MIN_BYTES_PER_SECOND))
+            let link_factor = if self.slow_us < BRIEF_REPORT_US { BRIEF_LINK_FACTOR } else { LINK_FACTOR };
+            Some((slow_rate / link_factor).max(MIN_BYTES_PER_SECOND))
         } else {
             let doubling_us = (self.slow_us / 2).clamp(MIN_DOUBLING_US, MAX_DOUBLING_US);
             self.bytes_per_second
