@@ -19,6 +19,9 @@ use tiercert_types::{Role, State};
 
 use crate::{Error, Exit, Layout, LocalNode, Result, fetch_status, is_ready, process::start_spawn};
 
+/// Linux's limit for a Unix socket.
+const MAX_SOCKET_PATH_BYTES: usize = 107;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long `wait_until_saving` waits for the remaining validators after a block is saved.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(20);
@@ -105,9 +108,17 @@ impl Cluster {
         let log = OpenOptions::new().create(true).append(true).open(&validator.log);
         let mut command = Command::new(&self.executable);
         command.arg0("tiercert");
-        // The application's socket is beside the configuration, and its path has at most 107 bytes.
+        // The application's socket is beside the configuration. A relative path is the last resort,
+        // since it fails for an application that changes its directory.
         let working_directory = std::env::current_dir().unwrap_or_default();
-        let config_path = validator.config.strip_prefix(working_directory).unwrap_or(&validator.config);
+        let config_path = match validator.config.strip_prefix(working_directory) {
+            Ok(relative_path)
+                if validator.config.with_file_name("app.sock").as_os_str().len() > MAX_SOCKET_PATH_BYTES =>
+            {
+                relative_path
+            }
+            _ => &validator.config,
+        };
         command.args(["node", "--config"]).arg(config_path).stdin(Stdio::null()).stdout(Stdio::null());
         command.stderr(log.map_err(Error::describe_io("open", &validator.log))?);
         Ok(command)

@@ -25,8 +25,8 @@ pub fn fetch_peer_epoch(config: &NodeConfig, genesis: &Genesis, stored: &EpochIn
     let peer_epoch = match send_request(&config.data_dir, &Request::PeerEpoch, ANSWER_TIMEOUT) {
         Ok(Ok(Reply::PeerEpoch(epoch))) => epoch,
         // Peers would report a second process with the transport key of the running node.
-        Ok(_) => None,
-        Err(_) => dial_peers(config, genesis, stored)?,
+        _ if tiercert_storage::is_directory_locked(&config.data_dir) => None,
+        _ => dial_peers(config, genesis, stored)?,
     };
     Ok(peer_epoch.max(fetch_upstream_epoch(config)?))
 }

@@ -315,8 +315,8 @@ impl Drain {
         if !matches!(phase, Phase::Releasing { .. }) {
             self.pull_certificates(chain, context, outbox);
         }
-        if let Phase::Trial { .. } = phase {
-            self.request_survey(service.surveys, context, outbox);
+        if let Phase::Trial { started_at_us, .. } = phase {
+            self.request_survey(started_at_us, service.surveys, context, outbox);
         }
         match self.advance_phase(phase, service, chain, context, outbox) {
             Ok(next) => {
@@ -353,10 +353,19 @@ impl Drain {
     }
 
     /// Only a survey shows which attesters vote at every level. The usual ones pass through gatherers of this validator's
-    /// region and shard, which may all be silent.
-    fn request_survey(&mut self, surveys: &Surveys, context: &Context, outbox: &mut Outbox) {
+    /// region and shard, which may all be silent, and with long delays they are rarer than trials.
+    fn request_survey(
+        &mut self,
+        started_at_us: u64,
+        surveys: &Surveys,
+        context: &Context,
+        outbox: &mut Outbox,
+    ) {
+        let is_rare = 2 * context.timeouts.survey_period_us > get_trial_us(context);
         if self.next_quorum.is_some()
-            && (is_region_inactive(context.config.region, context) || surveys.is_overdue(context))
+            && (is_region_inactive(context.config.region, context)
+                || surveys.is_overdue(context)
+                || (is_rare && !surveys.has_survey_since(started_at_us)))
             && outbox.timers.poll(self.survey_at_us)
         {
             self.survey_at_us = outbox.timers.start(context.timeouts.survey_period_us);

@@ -67,6 +67,12 @@ fn lock_exclusively(file: &File, directory: &Path) -> Result<()> {
     }
 }
 
+/// Whether a process of any release has the log in `directory` open.
+pub fn is_directory_locked(directory: &Path) -> bool {
+    File::open(directory.join(LOCK_NAME))
+        .is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
 impl Directory {
     /// Locks the directory at `path`, creating it if it is missing.
     pub fn lock(path: &Path) -> Result<Self> {

@@ -31,7 +31,7 @@ mod value_file;
 mod writer;
 
 pub use archive::mark_archive;
-pub use directory::create_directory;
+pub use directory::{create_directory, is_directory_locked};
 pub use epochs::{read_epoch_file, read_latest_epoch_start};
 pub use error::{Error, Result};
 pub use first_log::{initialize, initialize_without_sync};

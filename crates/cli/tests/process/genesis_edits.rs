@@ -92,16 +92,28 @@ fn proposal_from_an_outdated_genesis_reverts_no_parameter() {
 
 #[test]
 fn devnet_runs_the_ledger_without_a_genesis_in_a_deep_directory() {
+    check_devnet_is_ready(&"d".repeat(120), "");
+}
+
+#[test]
+fn devnet_runs_an_application_that_changes_its_directory() {
+    check_devnet_is_ready("d", "env -C /");
+}
+
+/// Runs `devnet` in the new directory `name`, and the ledger through `wrapper`.
+fn check_devnet_is_ready(name: &str, wrapper: &str) {
     let (_slot, workspace) = (ClusterSlot::acquire(), Workspace::new());
-    let (ledger, name) =
-        (std::path::Path::new(EXECUTABLE).with_file_name("tiercert-ledger"), "d".repeat(120));
+    let ledger = std::path::Path::new(EXECUTABLE).with_file_name("tiercert-ledger");
     let mut command = Command::new("sh");
     command.args([
         "-c",
         r#"mkdir "$1" && cd "$1" && exec "$0" devnet --validators 4 --application-command "$2""#,
     ]);
-    command.args([EXECUTABLE, &name]);
-    command.arg(format!("'{}' serve --address {{address}} --directory {{directory}}", ledger.display()));
+    command.args([EXECUTABLE, name]);
+    command.arg(format!(
+        "{wrapper} '{}' serve --address {{address}} --directory {{directory}}",
+        ledger.display()
+    ));
     let mut devnet = workspace.spawn_command(command);
     wait_for("the example", || {
         assert_eq!(devnet.poll_exit(), None, "{}", devnet.read_stderr());

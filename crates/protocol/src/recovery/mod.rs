@@ -116,6 +116,10 @@ impl Surveys {
         self.requester.voters.iter_unreached_counts()
     }
 
+    pub fn has_survey_since(&self, time_us: u64) -> bool {
+        self.requester.voters.has_survey_since(time_us)
+    }
+
     pub fn is_overdue(&self, context: &Context) -> bool {
         self.requester.voters.is_overdue(context)
     }

@@ -119,6 +119,11 @@ impl Voters {
         self.surveyed_at_us.is_none_or(|time_us| time_us + max_age_us < context.now.monotonic_us)
     }
 
+    /// Whether a result has a nonce that was issued after the monotonic `time_us`.
+    pub fn has_survey_since(&self, time_us: u64) -> bool {
+        self.surveyed_at_us > Some(time_us)
+    }
+
     /// Takes the verified `signers` of a survey that covers this validator's nonce of `issued_at_us`.
     pub fn insert_result(&mut self, signers: &Bitmap, issued_at_us: u64, context: &Context) {
         let expires_at_us = issued_at_us + LIFETIME_PERIOD_COUNT * get_period_us(context);

@@ -2,7 +2,7 @@
 
 use tiercert_dkg::{Step, testing::Cluster};
 use tiercert_protocol::{CeremonyUpdate, Input, Retention};
-use tiercert_sim::{Config, Violation};
+use tiercert_sim::{Config, SECOND, Simulation, Violation};
 use tiercert_types::DrainError;
 
 use crate::{drain_operator::Operator, executions::stop_applications, support::*};
@@ -19,6 +19,12 @@ fn start_operator(
     height: usize,
 ) -> Result<Operator, Violation> {
     start_operator_with_config(Config::new(7), offline_nodes, unreachable_nodes, height)
+}
+
+fn start_slow_cluster(config: Config) -> Result<Simulation, Violation> {
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(60 * SECOND)?;
+    Ok(simulation)
 }
 
 fn start_operator_with_config(
@@ -40,7 +46,10 @@ fn start_operator_with_config(
     let unreachable_peers = Vec::from_iter(unreachable_nodes.iter().map(|&node| {
         members.iter().find(|member| member.vote_key == cluster.nodes[node].entry.vote_key).unwrap().peer_id
     }));
-    let mut simulation = start_cluster(config)?;
+    let mut simulation = match config.parameters.max_delay_ms > 500 {
+        true => start_slow_cluster(config)?,
+        false => start_cluster(config)?,
+    };
     for process in 0..7 {
         let unreachable_peers = unreachable_peers.clone();
         let update = CeremonyUpdate { filter: filter.clone(), own_chunks: Vec::new(), unreachable_peers };
@@ -115,6 +124,18 @@ fn attester_that_casts_no_store_vote_counts_as_absent() -> TestResult {
         let mut operator = start_operator_with_config(config, &[8], &[8], CURRENT_HEIGHT)?;
         operator.simulation.set_retention(3, Retention { has_damaged_files, ..Retention::default() });
         assert_eq!(operator.drain_validator(0)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn drain_during_a_change_succeeds_at_any_time_although_surveys_are_rarer_than_trials() -> TestResult {
+    for delay_s in [0, 7, 14, 21] {
+        let mut config = Config::new(7);
+        config.parameters.max_delay_ms = 1500;
+        let mut operator = start_operator_with_config(config, &[8], &[8], CURRENT_HEIGHT)?;
+        operator.simulation.run_for(delay_s * SECOND)?;
+        assert_eq!(operator.drain_validator(0)?, Ok(()), "after {delay_s} s");
     }
     Ok(())
 }
