@@ -44,7 +44,7 @@ In one run on real processes, that line then accepted 900 of 900 submissions. Qu
 
 | Case | Why | Test that is expected to fail |
 |---|---|---|
-| More than 40 validators, or routes of over 16 hops | Asking all peers would make the cost of every outage grow with n | `validator_with_one_link_does_not_stall_exactly_t_of_67` |
+| Routes of over 16 hops, or of [over two](routes-on-demand.md) with more than 40 validators | Asking all peers would make the cost of every outage grow with n | None |
 | A faulty validator attracts the routes, and relays nothing | Routes are not authenticated. Flooding each message over all links would tolerate it, and multiply the traffic by the number of links | `line_keeps_its_rate_beside_a_faulty_validator_that_attracts_the_routes` |
 
 **Tests.** `quorum_in_a_line_topology_makes_progress`, and `routing.rs` for restarts, the margin, the end of routing, forgeries and replays.

@@ -39,8 +39,8 @@ A hub's budget passes 1,000 messages a second, and a star of 13 needs over 2,000
 That makes two measured cases worse. The star of 16 in 22 finalizes 8 to 15% of its load instead of 11 to 17%, and a star of all 7 finalizes 63 to 84% of 2 MB/s instead of 87 to 92%.
 Half the price for a relayed message gave the star of 13 between 37 and 46 blocks. That was rejected, since it doubles what faulty peers can cost.
 
-**Still open.** Sets of more than 40. The answers to one validator's queries grow with n cubed: 70 MB in a round with 666 of 1,000 running.
-Routes that each pair finds on demand would scale, and were not built.
+**Larger sets.** The answers to one validator's queries grow with n cubed: 70 MB in a round with 666 of 1,000 running. Sets of more than 40 therefore open [routes on demand](routes-on-demand.md),
+which also records another attempt at the star.
 
 **Tests.** `validator_with_one_link_does_not_stall_exactly_t_of_40`, `one_validator_that_reaches_all_suffices_among_22` and `star_that_never_stalls_stays_ready_and_ends_its_queries_with_the_cut`.
-`validator_with_one_link_does_not_stall_exactly_t_of_67` and `star_of_exactly_t_in_40_stays_ready` are expected to fail.
+`star_of_exactly_t_in_40_stays_ready` is expected to fail.

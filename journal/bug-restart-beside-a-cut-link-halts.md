@@ -38,8 +38,6 @@ and a quorum, and the origin of flat surveys is drawn from all n validators in e
 
 **Cost.** While such a set has no progress, a faulty validator can make each of the others begin a flat survey every 1.7 s, within the budget for surveys.
 
-**Still open.** In a larger set, those surveys would cost n connections at each validator. With up to 40, [routing](bug-one-remaining-link-stalls.md) carries the ordinary surveys instead.
-Beyond that, the wait is one term, divided by the fraction of the validators that reach the starter and a quorum.
+In a larger set, those surveys would cost n connections at each validator. [Routing](bug-one-remaining-link-stalls.md) carries the ordinary surveys instead, beyond 40 [on demand](routes-on-demand.md).
 
-**Tests.** `starter_with_one_link_votes_within_30_s_among_19_validators` and `starter_with_one_link_votes_within_30_s_among_34_validators`.
-`starter_with_one_link_votes_within_30_s_among_67_validators` is expected to fail.
+**Tests.** `starter_with_one_link_votes_within_30_s_among_19_validators`, and likewise among 34 and 67.

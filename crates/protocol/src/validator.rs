@@ -151,7 +151,7 @@ impl Validator {
             executions: Executions::default(),
             system_data: SystemData::new(),
             fetcher: Fetcher::default(),
-            router: Router::new(seed),
+            router: Router::new(seed, signer.clone(), &config),
             surveys: Surveys::new(&config, signer.clone(), verifier.clone(), rng.random()),
             health: readiness.get_health().clone(),
             readiness,
@@ -191,6 +191,7 @@ impl Validator {
         match input {
             Input::Message { sender, .. } if sender.as_usize() >= self.config.validator_count => {}
             Input::Message { sender, bytes } => {
+                self.router.record_direct_message(sender, &self.context);
                 let needs_pass = self.handle_bytes(sender, &bytes) | self.apply_reports();
                 self.settled_at = settled_at.filter(|_| !needs_pass && !self.outbox.has_output());
             }
@@ -350,13 +351,10 @@ impl Validator {
             if let Output::Send { recipients, bytes, is_bulk } = &output
                 && paths != Paths::Direct
             {
-                self.router.send_copies(
-                    recipients,
-                    (bytes, *is_bulk),
-                    &self.signer,
-                    &self.context,
-                    &mut self.outbox,
-                );
+                self.router.send_copies(recipients, (bytes, *is_bulk), &self.context, &mut self.outbox);
+            }
+            if let Output::Peers(peers) = &output {
+                self.router.set_persistent_peers(peers);
             }
             if paths != Paths::Routed {
                 return Some(output);

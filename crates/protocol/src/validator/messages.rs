@@ -13,7 +13,6 @@ use crate::{
     },
     overlay::{confirmation::Confirmation, goal::Goal},
     recovery::{EVIDENCE_SIGNATURE_US, RELAYED_REQUEST_US, collect_evidence},
-    routing::ROUTED_MESSAGE_US,
     silence::is_relay_request,
     sync::{build_announcement, serve_blocks},
 };
@@ -288,11 +287,11 @@ impl Validator {
                 self.budget.charge_work(
                     Account::Routing,
                     sender,
-                    ROUTED_MESSAGE_US,
+                    self.router.record_cost_us(&message, context),
                     context.now.monotonic_us,
                 );
                 if let Some((origin, payload)) =
-                    self.router.handle_message(message, &self.verifier, context, outbox)
+                    self.router.handle_message(sender, message, &self.verifier, context, outbox)
                 {
                     self.handle_bytes(origin, &payload);
                 }

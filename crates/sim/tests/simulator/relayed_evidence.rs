@@ -189,9 +189,7 @@ fn starter_with_one_link_votes_within_30_s_among_34_validators() {
     check_restart_with_one_link(34);
 }
 
-/// A known issue: `journal/bug-restart-beside-a-cut-link-halts.md`.
 #[test]
-#[should_panic(expected = "misses in 8 seeds")]
 fn starter_with_one_link_votes_within_30_s_among_67_validators() {
     check_restart_with_one_link(67);
 }

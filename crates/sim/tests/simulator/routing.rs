@@ -210,11 +210,71 @@ fn validator_with_one_link_does_not_stall_exactly_t_of_40() {
     check_finality_with_one_link(40);
 }
 
-/// A known issue: `journal/bug-one-remaining-link-stalls.md`.
 #[test]
-#[should_panic(expected = "finality stalls")]
 fn validator_with_one_link_does_not_stall_exactly_t_of_67() {
     check_finality_with_one_link(67);
+}
+
+/// Of exactly t of 43 validators, validator 0 reaches only validator 1.
+fn start_large_set_with_one_link() -> Result<Simulation, Violation> {
+    let (regions, threshold) = (Vec::from_iter((0..43).map(|process| process % 3)), get_threshold(43));
+    let mut simulation = start_cluster(Config { regions, ..Config::new(43) })?;
+    (threshold..43).for_each(|process| simulation.crash(process));
+    let unreached = Vec::from_iter(2..threshold);
+    drop_traffic(&mut simulation, &[0], &unreached, &Traffic::ALL);
+    drop_traffic(&mut simulation, &unreached, &[0], &Traffic::ALL);
+    simulation.run_for(20 * SECOND)?;
+    Ok(simulation)
+}
+
+#[test]
+fn routes_on_demand_carry_a_transaction_and_end_with_the_cut() -> TestResult {
+    let mut simulation = start_large_set_with_one_link()?;
+    wait_until_ready(&mut simulation, &[0], 10 * SECOND)?;
+    let (transaction, block_count) =
+        (simulation.create_transaction(100, 60_000), simulation.get_chain().len());
+    assert_eq!(simulation.submit(0, &transaction), Some(Ok(())));
+    simulation.wait_until("the transaction is final", 10 * SECOND, |simulation| {
+        simulation.get_chain()[block_count..].iter().any(|block| !block.transaction_ids.is_empty())
+    })?;
+    simulation.network.drop_rules.clear();
+    simulation.run_for(12 * SECOND)?;
+    assert_eq!(count_routing_messages(&mut simulation, 5 * SECOND)?, [0, 0]);
+    Ok(())
+}
+
+/// The answer of the destination shows that it has accepted a request.
+#[test]
+fn relay_can_neither_forge_nor_repeat_a_request_for_a_route() -> TestResult {
+    let mut simulation = start_large_set_with_one_link()?;
+    let messages = record_messages(&mut simulation, |sender, message| match message {
+        Message::Routed(routed) if routed.origin == to_index(sender) => Some(routed.clone()),
+        _ => None,
+    });
+    simulation.run_for(3 * SECOND)?;
+    let original = messages.take().into_iter().rfind(|routed| routed.nonce == Hash::default()).unwrap();
+    drop_traffic(&mut simulation, &[0], &[1], &Traffic::ALL);
+    simulation.run_for(SECOND)?;
+    let (chain_id, destination) = (simulation.get_genesis().chain_id, original.destination);
+    let sign_request = |signer| {
+        let routed = RoutedMessage { sequence: u64::MAX, ..original.clone() };
+        let digest = routed.compute_digest(&chain_id, Epoch::ZERO);
+        RoutedMessage { signature: derive_scheme(&simulation, signer).sign_digest(&digest), ..routed }
+    };
+    let [genuine, forged] = [0, 1].map(sign_request);
+    for (index, (request, expected_count)) in
+        [(&original, 0), (&forged, 0), (&genuine, 1), (&genuine, 0)].into_iter().enumerate()
+    {
+        messages.take();
+        simulation.deliver_message(to_index(1), destination.as_usize(), Message::Routed(request.clone()));
+        simulation.run_for(10 * MILLISECOND)?;
+        let is_answer = |routed: &&RoutedMessage| {
+            routed.origin == destination
+                && matches!(Message::decode(&routed.payload), Ok(Message::Routes { .. }))
+        };
+        assert_eq!(messages.take().iter().filter(is_answer).count(), expected_count, "request {index}");
+    }
+    Ok(())
 }
 
 /// Of t+1 validators, validator 21 reaches all, and each other one its six nearest in a ring.

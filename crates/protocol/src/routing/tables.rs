@@ -1,18 +1,19 @@
-//! Carries messages through other validators when a quorum is connected, but few or none of it reach t-1 others directly.
+//! Routes of any length in a small set, whose validators exchange their whole tables.
 //!
-//! The roles need such validators, so without routing a line or a star would halt. After a stall, or if its probes fail, a
-//! validator asks all peers for their routes. It *routes* only while those lead to a quorum and its direct links do not.
+//! After a stall, or if its probes fail, a validator asks all peers for their routes. It *routes* only while those lead
+//! to a quorum and its direct links do not.
 //! It then also sends a signed copy of each message for an indirect peer along the shortest route. A validator with a
 //! direct quorum only relays, and only while more than f neighbours need routes.
 //!
-//! A relay can drop or delay a copy, as the network can, and cannot forge or repeat one. Routes are not authenticated,
-//! so a faulty peer can attract and drop all copies. See `journal/bug-line-of-validators-halts.md`.
+//! Routes are not authenticated, so a faulty peer can attract and drop all copies.
+//! See `journal/bug-line-of-validators-halts.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tiercert_types::{Bitmap, Hash, Height, ValidatorIndex};
+use tiercert_types::{Bitmap, Hash, ValidatorIndex};
 
+use super::{ROUTE_INTERVAL_COUNT, envelope::Envelopes, get_query_interval_us, is_routable};
 use crate::{
     keys::{Signer, Verifier},
     message::{Message, Route, RoutedMessage},
@@ -20,44 +21,12 @@ use crate::{
     overlay::{context::Context, outbox::Outbox},
 };
 
-/// In a larger set, asking all peers would make every outage expensive. See `journal/bug-route-exchange-prevents-recovery.md`.
-const MAX_VALIDATOR_COUNT: usize = 40;
 /// After this many times `staleness_us` without a new saved height, a direct quorum may include faulty peers.
 const SUSPICION_TIMEOUT_COUNT: u64 = 4;
 /// It is then ignored until this many times `staleness_us` after the stall, unless all routes become direct.
 const SUSPICION_DURATION_COUNT: u64 = 100;
 /// The queries begin after this many times `staleness_us` without a new saved height.
 const STALL_TIMEOUT_COUNT: u64 = 2;
-/// A peer's routes expire this many query intervals after the last query that it answered.
-const ROUTE_INTERVAL_COUNT: u64 = 3;
-/// A nonce takes up to one query interval for each hop of a route. This allows for 16 hops.
-const NONCE_INTERVAL_COUNT: u64 = 16 + ROUTE_INTERVAL_COUNT;
-/// A message is dropped if this many later ones of its origin have overtaken it.
-const REPLAY_WINDOW_SIZE: usize = 256;
-/// The price of verifying a routed message or passing it on, apart from its size.
-pub const ROUTED_MESSAGE_US: u64 = 50;
-
-fn get_query_interval_us(context: &Context) -> u64 {
-    2 * context.timeouts.connect_us
-}
-
-/// Probes, echoes and routing messages test the direct link, and stored blocks take no other. A proposer's own confirmation
-/// is routed, so a relayed one would only use up the relays' budgets.
-fn is_routable(bytes: &[u8]) -> bool {
-    use Message::*;
-    !matches!(
-        Message::decode(bytes),
-        Ok(Probe { .. }
-            | ProbeReply { .. }
-            | BlockEcho { .. }
-            | ProposalConfirmation { proof: None, .. }
-            | RouteQuery { .. }
-            | Routes { .. }
-            | Routed(_)
-            | HeightQuery { .. }
-            | FinalRequest { .. })
-    )
-}
 
 /// A peer that has answered a query, which shows a link in both directions.
 struct Neighbour {
@@ -66,12 +35,10 @@ struct Neighbour {
     routes: Vec<Route>,
 }
 
-pub struct Router {
-    /// Issues the nonces that routed messages to this process must carry.
-    key: NonceKey,
+pub struct TableRouter {
+    envelopes: Envelopes,
+    signer: Signer,
     query_key: NonceKey,
-    /// The height of the highest saved certificate, and when it was first seen.
-    progress: Option<(Height, u64)>,
     query_at_us: u64,
     /// When each peer last sent a query.
     queried_at_us: BTreeMap<ValidatorIndex, u64>,
@@ -83,17 +50,14 @@ pub struct Router {
     neighbours: BTreeMap<ValidatorIndex, Neighbour>,
     /// By destination, the next hop and its route. Empty unless this validator needs routes or is a relay.
     routes: BTreeMap<ValidatorIndex, (ValidatorIndex, Route)>,
-    sent_count: u64,
-    /// By origin, the highest pairs of a nonce's issue time and a sequence number that were accepted.
-    accepted: BTreeMap<ValidatorIndex, BTreeSet<(u64, u64)>>,
 }
 
-impl Router {
-    pub fn new(seed: u64) -> Self {
+impl TableRouter {
+    pub fn new(envelopes: Envelopes, query_key: NonceKey, signer: Signer) -> Self {
         Self {
-            key: NonceKey(Hash::compute(&[b"tiercert/routing-key", &seed.to_be_bytes()]).0),
-            query_key: NonceKey(Hash::compute(&[b"tiercert/route-query-key", &seed.to_be_bytes()]).0),
-            progress: None,
+            envelopes,
+            signer,
+            query_key,
             query_at_us: 0,
             queried_at_us: BTreeMap::new(),
             is_query_requested: false,
@@ -101,8 +65,6 @@ impl Router {
             suspicion_expiry_us: 0,
             neighbours: BTreeMap::new(),
             routes: BTreeMap::new(),
-            sent_count: 0,
-            accepted: BTreeMap::new(),
         }
     }
 
@@ -139,9 +101,6 @@ impl Router {
         outbox: &mut Outbox,
     ) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
-        if config.topology.rule_size > MAX_VALIDATOR_COUNT {
-            return;
-        }
         self.queried_at_us.retain(|_, time_us| now_us < *time_us + get_query_interval_us(context));
         self.queried_at_us.insert(sender, now_us);
         // The answers to the last query must have expired, or the queries would cause each other for good.
@@ -151,7 +110,7 @@ impl Router {
         let mut routes = Vec::from_iter(self.routes.values().map(|(_, route)| route.clone()));
         routes.extend(self.lacks_direct_quorum(context).then(|| Route {
             destination: config.index,
-            nonce: self.key.issue_nonce(context.now.monotonic_us),
+            nonce: self.envelopes.issue_nonce(context),
             path: Bitmap::new(config.validator_count),
         }));
         routes.iter_mut().for_each(|route| route.path.insert(config.index));
@@ -198,7 +157,6 @@ impl Router {
         &mut self,
         recipients: &[ValidatorIndex],
         (bytes, is_bulk): (&Bytes, bool),
-        signer: &Signer,
         context: &Context,
         outbox: &mut Outbox,
     ) {
@@ -207,18 +165,12 @@ impl Router {
         }
         let indirect = recipients.iter().filter(|recipient| !self.neighbours.contains_key(recipient));
         for (next_hop, route) in indirect.filter_map(|recipient| self.routes.get(recipient)) {
-            self.sent_count += 1;
-            let mut message = RoutedMessage {
-                origin: context.config.index,
-                destination: route.destination,
-                nonce: route.nonce,
-                sequence: self.sent_count,
-                is_bulk,
-                payload: bytes.clone(),
-                signature: Default::default(),
-                hop_count: 0,
-            };
-            signer.sign_routed_message(&mut message);
+            let message = self.envelopes.seal_payload(
+                (route.destination, route.nonce),
+                (bytes, is_bulk),
+                &self.signer,
+                context,
+            );
             outbox.send([*next_hop], Message::Routed(message));
         }
     }
@@ -241,41 +193,23 @@ impl Router {
             }
             return None;
         }
-        let issued_at_us = self.key.get_issue_time_us(&message.nonce)?;
-        let (accepted, id) =
-            (self.accepted.entry(message.origin).or_default(), (issued_at_us, message.sequence));
-        let is_new = context.now.monotonic_us
-            < issued_at_us + NONCE_INTERVAL_COUNT * get_query_interval_us(context)
-            && !accepted.contains(&id)
-            && (accepted.len() < REPLAY_WINDOW_SIZE || accepted.first() < Some(&id));
-        if !is_new || !verifier.verify_routed_message(&message) || !is_routable(&message.payload) {
-            return None;
-        }
-        accepted.insert(id);
-        if accepted.len() > REPLAY_WINDOW_SIZE {
-            accepted.pop_first();
-        }
-        Some((message.origin, message.payload))
+        (is_routable(&message.payload) && self.envelopes.accept_message(&message, verifier, context))
+            .then_some((message.origin, message.payload))
     }
 
-    /// `is_isolated` is whether too few peers have replied to the latest link probes.
+    /// The saved height last rose at `since_us`. `is_isolated` is whether too few peers have replied to the latest link probes.
     pub fn poll(
         &mut self,
-        saved_height: Height,
+        since_us: u64,
         (is_voting, is_isolated): (bool, bool),
         context: &Context,
         outbox: &mut Outbox,
     ) {
         let (config, now_us) = (&context.config, context.now.monotonic_us);
-        if config.topology.rule_size > MAX_VALIDATOR_COUNT {
-            return;
-        }
         self.is_voting = is_voting;
         if self.neighbours.values().any(|neighbour| outbox.timers.poll(neighbour.expiry_us)) {
             self.select_routes(context);
         }
-        self.progress.take_if(|(height, _)| *height != saved_height);
-        let (_, since_us) = *self.progress.get_or_insert((saved_height, now_us));
         if now_us >= since_us + SUSPICION_TIMEOUT_COUNT * context.timeouts.staleness_us {
             self.suspicion_expiry_us = now_us + SUSPICION_DURATION_COUNT * context.timeouts.staleness_us;
         } else if self.suspicion_expiry_us > 0
