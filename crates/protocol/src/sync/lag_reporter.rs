@@ -30,6 +30,8 @@ const UNCONFIRMED_SLOT_COUNT: u64 = 7;
 const CONFIRMATION_LIFETIME_US: u64 = 30_000_000;
 /// An existing lag is judged by its change in this time. The first requests of a catch-up are slow on any link.
 const PERIOD_US: u64 = 10_000_000;
+/// A congested link has long round trips too, but a short one within this time.
+const MAX_CONGESTED_DELAY_US: u64 = 5_000_000;
 /// From this `Timeouts::get_slowdown` on, the host is starved: its timers are about 20 ms late.
 const MIN_STARVED_SLOWDOWN: u64 = 2;
 /// A smaller block shows no load that the sources could limit.
@@ -68,6 +70,8 @@ pub struct LagReporter {
     view: (View, u64),
     /// When the validator was last absent, or had another bottleneck than the rate of its link.
     interrupted_at_us: u64,
+    /// When the shortest round trip was last short.
+    prompt_at_us: u64,
     confirmed_until_us: u64,
     /// When the latest stripes arrived, and the first after the latest gap.
     stripes_at_us: u64,
@@ -79,14 +83,12 @@ pub struct LagReporter {
     report_at_us: u64,
 }
 
-/// Whether the processor, the disk or the delay of this validator's messages may explain a lag.
+/// Whether the processor or the disk may explain a lag.
 fn has_other_bottleneck(log: &Log, context: &Context) -> bool {
     let timeouts = &context.timeouts;
     timeouts.get_slowdown() >= MIN_STARVED_SLOWDOWN
         || timeouts.is_disk_too_slow()
         || (timeouts.is_sync_overdue() && log.get_syncing_bytes() >= MAX_ANSWER_BYTES)
-        || context.shortest_round_trip.get_duration_us(context.now.monotonic_us)
-            > timeouts.get_max_round_trip_us()
 }
 
 impl LagReporter {
@@ -171,12 +173,21 @@ impl LagReporter {
         is_too_slow.map(|is_too_slow| if is_too_slow { Phase::TooSlow } else { Phase::CatchingUp })
     }
 
+    /// Whether the delay of this validator's messages may explain a lag. An existing lag needs a lasting delay for that.
+    fn poll_delay(&mut self, context: &Context) -> bool {
+        let now_us = context.now.monotonic_us;
+        if context.shortest_round_trip.get_duration_us(now_us) <= context.timeouts.get_max_round_trip_us() {
+            self.prompt_at_us = now_us;
+        }
+        now_us > self.prompt_at_us + if self.phase == Phase::Current { 0 } else { MAX_CONGESTED_DELAY_US }
+    }
+
     fn update_phase(&mut self, chain: &Chain, log: &Log, context: &Context) {
         let now_us = context.now.monotonic_us;
         let top_height = chain.get_tree().get_final_height().max(chain.get_highest_saved());
         let lag = top_height.distance_from(chain.get_preliminary_height());
         let is_far_behind = lag > chain.get_windows().get_max_backlog();
-        let is_interrupted = has_other_bottleneck(log, context);
+        let is_interrupted = self.poll_delay(context) || has_other_bottleneck(log, context);
         self.record_view(chain.get_view(), context);
         self.period.max_lag = self.period.max_lag.max(lag);
         if is_interrupted {
