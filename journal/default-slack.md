@@ -97,3 +97,20 @@ On real processes, two of seven validators had links of 10 Mbit/s under 2.6 MB/s
 - A region of one validator, a region below f/2, one that receives less than the lowest limit, and one whose processors or disks are too slow still fall behind without bound.
 - A report is an acknowledgement with sequence 0, which 0.5.0 ignores. Its sources keep their rate. A report counts only from its own validator, since a combiner of 0.5.0 would pass on that of a faulty one.
 - With three of seven validators at 0.5.0, one run on real processes lost and reordered nothing. The limit hardly acted, and the slow region lagged by up to 10 heights.
+
+## Undone again
+
+**The second design, ab013712, is reverted too,** with its tests. An independent test, by a model, ran it on real processes, with two of seven validators on links of 10 Mbit/s under 2 MB/s.
+
+| Build | The pause once the quorum needs that region | Lowest rate of 6 s while it loses 20% of its packets on fast links, of 1,000 a second |
+|---|---|---|
+| Without slack | Not run here; 55 s in the simulator | The whole load, one run |
+| ab013712 | **25 to 42 s in five runs,** and 1.9 s in one | **126** at worst; throttled in four of five runs |
+| A report also needs a completed block since the lag began | Not run. The simulator's pause rose from 2.7 to 13.8 s | 980, one run |
+| Instead, the first 2.5 s of reports only halve the rate | Not run. The simulator's stayed at 2.7 s | 996, one run |
+| That, and only a round trip that stays long for 5 s explains an existing lag | **37 and 38 s** | 424 and 656 |
+
+The last row was a debug build on a busy machine. A congested link drops the answers to probes, so its round trip exceeds 833 ms every few seconds, and counted as another bottleneck. The simulator's links keep those answers.
+So the design mostly missed its own case, slowed a healthy chain, and let a faulty region take all but 1,000 transactions a second. Its author's one run on real processes paused for 3.0 s.
+
+**Next:** make the simulator's congested links drop probes, and judge a design by both of those cases on real processes. Votes without the history would need no report at all.

@@ -20,6 +20,5 @@ pub use self::{
     pool::{Entry, Pool},
     proposals::{Arrival, Proposals, is_scheduled},
     sealing::seal_block,
-    sources::iter_sources,
     transactions::Transactions,
 };

@@ -137,13 +137,6 @@ pub struct Acknowledgement {
     pub repair_wait_us: u32,
 }
 
-impl Acknowledgement {
-    /// With this sequence, which no batch has, the sender reports that it cannot keep up. `repair_wait_us` then holds the
-    /// bytes that it receives in a second. Release 0.5.0 ignores such a report.
-    pub const LAG_REPORT_SEQUENCE: Sequence = 0;
-    pub const LAG_REPORT_INTERVAL_US: u64 = 500_000;
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LaneMessage {
     /// From an entry validator to its source.

@@ -2,7 +2,6 @@
 
 mod history;
 mod host_tree;
-mod lag_reporter;
 mod neighbours;
 mod pending;
 mod repair;
@@ -15,7 +14,6 @@ use tiercert_types::{Hash, Height, Statement, ValidatorIndex};
 
 use self::{
     history::{HistoryFetcher, RequestLimits},
-    lag_reporter::LagReporter,
     neighbours::Neighbours,
     pending::PendingFetcher,
     repair::Repair,
@@ -34,7 +32,6 @@ pub struct Fetcher {
     pending: PendingFetcher,
     history: HistoryFetcher,
     repair: Repair,
-    pub lag_reporter: LagReporter,
     pub neighbours: Neighbours,
     pub stripe_pause: StripePause,
 }
@@ -119,8 +116,6 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         self.neighbours.announce_to_children(chain, log, context, outbox);
-        self.lag_reporter.poll(chain, log, context, outbox);
-        self.history.transfers.is_congested = self.lag_reporter.is_link_congested(chain, context);
         // A fetched copy would halve the rate that is left for the next block.
         let is_resuming = self.stripe_pause.is_resuming();
         let awaited_height = status

@@ -16,7 +16,7 @@ use crate::{
     time::Timers,
 };
 
-/// The pause begins when the missing blocks span more than this many view timeouts, 4.5 s by default, and sooner on a congested link. It ends once none is
+/// The pause begins when the missing blocks span more than this many view timeouts, 4.5 s by default. It ends once none is
 /// missing, or after one view timeout with at most half of that, since a large block may arrive only after the next.
 const MISSING_VIEW_COUNT: u64 = 3;
 /// For this many view timeouts after a pause, a repair would duplicate a stored block or a late stripe.
@@ -107,11 +107,7 @@ impl StripePause {
             heights.filter(|&height| history.lacks(height, chain)).take(max_count + 1).count();
         let paused = Phase::Paused { end_at_us: now_us + view_us };
         match self.phase {
-            Phase::Inactive
-                if missing_count > max_count || (history.transfers.is_congested && missing_count > 2) =>
-            {
-                self.phase = paused
-            }
+            Phase::Inactive if missing_count > max_count => self.phase = paused,
             Phase::Paused { .. } if missing_count > max_count / 2 => self.phase = paused,
             Phase::Paused { end_at_us } if missing_count == 0 || timers.poll(end_at_us) => {
                 self.phase = Phase::Resuming { started_at_us: now_us }

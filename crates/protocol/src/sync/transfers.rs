@@ -141,8 +141,6 @@ pub struct Transfers {
     used_remote_peers: BTreeSet<ValidatorIndex>,
     /// Whether `MIN_STALLED_REQUEST_COUNT` requests had no progress at the last poll.
     is_stalled: bool,
-    /// Whether the chain is known to be faster than the link. A duplicate would then only lengthen the catch-up.
-    pub is_congested: bool,
     /// The monotonic times at which the requests that a refusal has ended early would have become overdue.
     refusal_deadlines_us: Vec<u64>,
 }
@@ -173,8 +171,7 @@ impl Transfers {
     /// Whether `height` is in a request whose answer has begun, however slowly. On a slow link the acknowledgement from
     /// another region suffices, since those paths share the link unevenly.
     pub fn is_arriving(&self, height: Height, context: &Context) -> bool {
-        let is_link_slow = self.is_congested
-            || self.durations.get_common_us() > SLOW_LINK_PULL_COUNT * get_fetch_us(context);
+        let is_link_slow = self.durations.get_common_us() > SLOW_LINK_PULL_COUNT * get_fetch_us(context);
         self.requests.iter().any(|request| {
             (request.received_count > 0 || (is_link_slow && request.awaits_remote_block(context)))
                 && request.heights.contains(&height)
@@ -193,7 +190,7 @@ impl Transfers {
     /// The blocks of the next request, which fit into one answer.
     pub fn get_batch_length(&self) -> usize {
         let max_length = MAX_ANSWER_BYTES / (self.block_bytes.unwrap_or(0) + 4096);
-        let length = self.batch_length.unwrap_or(if self.is_congested { 1 } else { INITIAL_BATCH_LENGTH });
+        let length = self.batch_length.unwrap_or(INITIAL_BATCH_LENGTH);
         length.min(max_length).clamp(1, MAX_ANSWER_BLOCKS as usize)
     }
 
@@ -290,11 +287,7 @@ impl Transfers {
 
     /// The time that earlier blocks allow for `request`, up to its next block.
     fn get_expected_us(&self, request: &Request, context: &Context) -> u64 {
-        let is_queued = self.is_congested
-            && !context.config.is_region_member(request.peer)
-            && !context.failures.is_down(request.peer);
-        let answer_us = self.durations.get_common_us() * (request.received_count + 1);
-        3 * (get_fetch_us(context) + answer_us.max(if is_queued { context.timeouts.view_us } else { 0 }))
+        3 * (get_fetch_us(context) + self.durations.get_common_us() * (request.received_count + 1))
     }
 
     /// The time that the size of one block adds to `request`. A single peer gets it only once, so that it cannot keep every

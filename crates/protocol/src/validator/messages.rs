@@ -39,13 +39,6 @@ impl Validator {
             Ingress { config, results, budget, verifier, chain, proposals, fetcher, surveys }
                 .admit(sender, bytes, context, outbox)
                 .unzip();
-        match &message {
-            Some(Message::Lane(LaneMessage::Stripes(_))) => {
-                fetcher.lag_reporter.record_batch_stripes(bytes.len(), context)
-            }
-            Some(Message::Final { .. }) => fetcher.lag_reporter.record_stored_block(bytes.len()),
-            _ => {}
-        }
         let mut needs_pass = was_down
             || match &message {
                 // The fetcher notes the arrival of a stored block, even if it is rejected.

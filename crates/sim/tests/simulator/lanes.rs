@@ -330,21 +330,23 @@ fn extreme_values_in_messages_do_no_harm() -> TestResult {
     simulation.finish()
 }
 
-/// The load is twice the links of a region of one validator, for which the chain does not slow down. `TiercertNotReady` fires for that reason.
+/// The load is twice the links of one region, which no quorum needs. `TiercertNotReady` fires for that reason.
 #[test]
 fn region_that_lags_refuses_submissions_and_reports_its_catch_up() {
     run_trials(1, |trial| {
         let policy = ExcessPolicy::Queue(Duration::from_millis(50));
         let mut run =
-            start_on_links(trial, build_four_regions(7), &[1000, 1000, 1000, 10], Path::default(), policy)?;
+            start_on_links(trial, build_four_regions(8), &[1000, 1000, 1000, 10], Path::default(), policy)?;
         let senders = [Sender::new(0..3, 2_600_000, MEDIUM_BYTES)];
         run.apply_load(&senders, 8)?;
         for _ in 0..6 {
             run.apply_load(&senders, 1)?;
-            let transaction = run.simulation.create_transaction(100, LIFETIME_MS);
-            assert_eq!(run.simulation.submit(3, &transaction), Some(Err(Refusal::Syncing)));
-            let health = run.simulation.get_validator(3).expect("the validator runs").get_health();
-            assert_eq!(health.not_ready_reason, Some(NotReadyReason::CatchingUp));
+            for process in [3, 7] {
+                let transaction = run.simulation.create_transaction(100, LIFETIME_MS);
+                assert_eq!(run.simulation.submit(process, &transaction), Some(Err(Refusal::Syncing)));
+                let health = run.simulation.get_validator(process).expect("the validator runs").get_health();
+                assert_eq!(health.not_ready_reason, Some(NotReadyReason::CatchingUp));
+            }
         }
         run.finish_without_refusal(1500)
     });

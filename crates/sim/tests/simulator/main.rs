@@ -53,7 +53,6 @@ mod selection;
 mod shared_links;
 mod signed_input;
 mod similar_regions;
-mod slack;
 mod slow_clock;
 mod slow_links;
 mod slowness;

@@ -112,10 +112,6 @@ impl Lanes {
         let (is_relayed, mut needs_pass) = (super::uses_combiners(context), false);
         let is_combiner = LazyCell::new(|| is_candidate(sender, chain.get_view(), context));
         for acknowledgement @ Acknowledgement { validator, id, .. } in acknowledgements {
-            if id.sequence == Acknowledgement::LAG_REPORT_SEQUENCE && validator == sender {
-                self.slack_limit.record_report(sender, acknowledgement.repair_wait_us, context);
-                continue;
-            }
             let is_authorized = validator == sender
                 || (is_relayed
                     && validator.as_usize() < config.validator_count

@@ -33,7 +33,6 @@ mod publisher;
 mod queue;
 mod recent_delay;
 mod selection;
-mod slack;
 mod source;
 mod store;
 mod stream;
@@ -57,7 +56,6 @@ use self::{
     offers::Offers,
     publisher::{INFORMED_VIEW_COUNT, Publisher},
     selection::{BlockLimits, Candidate, Feed, PendingIds, select_transactions},
-    slack::SlackLimit,
     source::{InlineLimits, MAX_INLINE_LOAD_BYTES, Source},
     store::{Lane, Store},
     sync_rate::SyncRate,
@@ -93,7 +91,6 @@ pub struct Lanes {
     /// Whether a message since the last pass needs another.
     pub needs_pass: bool,
     pub sync_rate: SyncRate,
-    slack_limit: SlackLimit,
     source: Source,
     store: Store,
     acknowledger: Acknowledger,
@@ -120,7 +117,6 @@ impl Lanes {
             intake: Intake::new(Offers::without_bases(context.create_rng(1))),
             needs_pass: false,
             sync_rate: SyncRate::default(),
-            slack_limit: SlackLimit::default(),
             source: Source::new(
                 Publisher::new(signer),
                 Offers::for_source(context.create_rng(2)),
@@ -315,7 +311,6 @@ impl Lanes {
             self.acknowledger.repeat_acknowledgements(&self.store, context);
         }
         self.acknowledger.send_due(context, outbox);
-        self.store.slack_bytes = self.slack_limit.poll_limit(context);
         self.intake.poll(pool, self.get_max_inline_bytes(context), chain, context, outbox);
         let limits = InlineLimits {
             max_bytes: self.get_max_inline_bytes(context),

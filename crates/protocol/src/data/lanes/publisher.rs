@@ -113,9 +113,6 @@ impl Publisher {
             return false;
         }
         if store.is_own_lane_capped(context) {
-            if store.slack_bytes.is_some() {
-                self.window.limit_lane(context);
-            }
             timers.start(context.timeouts.local_us);
             return false;
         }

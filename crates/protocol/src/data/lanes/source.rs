@@ -10,7 +10,7 @@ use super::{
     closing::find_closing,
     misses::Misses,
     offers::Offers,
-    publisher::{MAX_BATCH_BYTES, Publisher, compute_full_batch_work, scale_to_batch},
+    publisher::{MAX_BATCH_BYTES, Publisher, compute_full_batch_work},
     queue::Queue,
     store::{Lane, Store},
     tails::{TailPlan, TailSender},
@@ -385,8 +385,7 @@ impl Source {
             limits.max_bytes < INITIAL_INLINE_BYTES.min(context.config.parameters.max_block_bytes),
             context,
         );
-        let slack_bytes = store.slack_bytes.map_or(usize::MAX, |limit| scale_to_batch(limit, context));
-        let full_bytes = self.publisher.compute_full_batch_bytes(context).min(slack_bytes);
+        let full_bytes = self.publisher.compute_full_batch_bytes(context);
         let full_work = compute_full_batch_work(limits.max_work, context);
         self.take_entries(full_bytes, (full_work, limits.max_work), store, chain, context);
         if self.ordered.is_empty() {

@@ -273,8 +273,6 @@ pub struct Store {
     final_count: u64,
     /// The batches that the cut of the current view names.
     pub reserved_ids: BTreeSet<BatchId>,
-    /// What a [slow region](super::slack) allows all lanes in one slot.
-    pub slack_bytes: Option<usize>,
 }
 
 impl Store {
@@ -359,8 +357,7 @@ impl Store {
         let amounts = Vec::from_iter(self.lanes.values_mut().map(|lane| lane.slot_bytes.sum_bytes(context)));
         let own_bytes =
             self.lanes.get_mut(&context.config.index).map_or(0, |own| own.slot_bytes.sum_bytes(context));
-        let max_bytes = context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100;
-        exceeds_share(own_bytes, &amounts, self.slack_bytes.unwrap_or(max_bytes))
+        exceeds_share(own_bytes, &amounts, context.config.parameters.max_block_bytes * MAX_SLOT_PERCENT / 100)
     }
 
     pub fn insert_batch(
