@@ -17,12 +17,14 @@ Each topic lists its decisions, the key ones first, and then its bugs, whose fil
 - [slow-rounds](slow-rounds.md): slow, silent and withholding validators
 - [censorship](censorship.md): a fair pool, and a cap on the schedule's debt
 - [work-budget](work-budget.md): one budget for the work that peers cause
+- [starved-failover](starved-failover.md)
 
 Bugs:
 
 - [child-reaches-unstarted-node](bug-child-reaches-unstarted-node.md)
 - [duplicate-transactions-stall-finality](bug-duplicate-transactions-stall-finality.md)
 - [early-proposal-skips-substitute](bug-early-proposal-skips-substitute.md)
+- [f-paused](bug-f-paused.md)
 - [gatherer-pays-for-forged-surveys](bug-gatherer-pays-for-forged-surveys.md)
 - [integer-wraps-after-long-outage](bug-integer-wraps-after-long-outage.md)
 - [invalid-share-budget](bug-invalid-share-budget.md): invalid shares cost a quarter of a core
@@ -31,6 +33,7 @@ Bugs:
 - [k4-final-without-quorum](bug-k4-final-without-quorum.md)
 - [k8-late-inclusion](bug-k8-late-inclusion.md)
 - [k9-silent-middle-region](bug-k9-silent-middle-region.md)
+- [late-timers-delay-failover](bug-late-timers-delay-failover.md)
 - [long-links-skip-correct-proposers](bug-long-links-skip-correct-proposers.md)
 - [partial-proposals-renew-slack](bug-partial-proposals-renew-slack.md): colluding proposers extended every view
 - [pings-without-budget](bug-pings-without-budget.md)
@@ -44,6 +47,7 @@ Bugs:
 - [failover](failover.md): one mechanism for all failed roles
 - [merge-scope](merge-scope.md): one global signer set, or a merge in each region
 - [fault-latency](fault-latency.md): measured latency under faults
+- [routes-on-demand](routes-on-demand.md)
 
 Bugs:
 
@@ -55,6 +59,7 @@ Bugs:
 - [opposite-vote-keys](bug-opposite-vote-keys.md): they made a correct combiner send an invalid aggregate
 - [route-exchange-prevents-recovery](bug-route-exchange-prevents-recovery.md)
 - [routing-oscillates](bug-routing-oscillates.md)
+- [serial-share-never-resent](bug-serial-share-never-resent.md)
 - [slow-rounds-at-1000-validators](bug-slow-rounds-at-1000-validators.md)
 
 ## Cryptography and CPU time
@@ -94,12 +99,15 @@ Bugs:
 
 Bugs:
 
+- [ceremony-ruins-finality](bug-ceremony-ruins-finality.md)
 - [change-hands-over-to-hung-applications](bug-change-hands-over-to-hung-applications.md)
 - [damaged-block-at-handover-loses-share](bug-damaged-block-at-handover-loses-share.md)
 - [damaged-share-lost-at-forced-handover](bug-damaged-share-lost-at-forced-handover.md)
 - [dkg-roster-order-depends-on-locale](bug-dkg-roster-order-depends-on-locale.md)
 - [empty-disks-stay-in-first-epoch](bug-empty-disks-stay-in-first-epoch.md)
 - [erased-vote-key-stays-in-memory](bug-erased-vote-key-stays-in-memory.md)
+- [faulty-validators-split-forced-handover](bug-faulty-validators-split-forced-handover.md)
+- [frozen-archive-delays-ceremony-repair](bug-frozen-archive-delays-ceremony-repair.md)
 - [interrupted-dkg-cannot-resume](bug-interrupted-dkg-cannot-resume.md)
 - [killed-dkg-leaves-share-copy](bug-killed-dkg-leaves-share-copy.md)
 - [leaver-cannot-restart-after-manual-erasure](bug-leaver-cannot-restart-after-manual-erasure.md)
@@ -107,6 +115,8 @@ Bugs:
 - [leaver-forgotten-after-16-epochs](bug-leaver-forgotten-after-16-epochs.md)
 - [leaver-keeps-old-staleness-bound](bug-leaver-keeps-old-staleness-bound.md)
 - [leaver-tries-only-four-peers](bug-leaver-tries-only-four-peers.md)
+- [lost-log-reported-as-unconfirmed](bug-lost-log-reported-as-unconfirmed.md)
+- [propose-reverts-edited-parameters](bug-propose-reverts-edited-parameters.md)
 - [proxy-variable-blocks-dkg](bug-proxy-variable-blocks-dkg.md)
 - [replaced-approval-starts-change](bug-replaced-approval-starts-change.md)
 - [transport-key-change-never-ends](bug-transport-key-change-never-ends.md)
@@ -126,28 +136,42 @@ Bugs:
 Bugs:
 
 - [application-at-initial-height-minus-one](bug-application-at-initial-height-minus-one.md)
+- [block-max-bytes-is-ignored](bug-block-max-bytes-is-ignored.md)
+- [child-kills-node-through-prlimit](bug-child-kills-node-through-prlimit.md)
+- [child-reads-keys-through-bind-mount](bug-child-reads-keys-through-bind-mount.md)
 - [confinement-denies-parent-of-keys](bug-confinement-denies-parent-of-keys.md)
+- [confinement-denies-unprotected-files](bug-confinement-denies-unprotected-files.md)
 - [deleted-results-directory-stops-application](bug-deleted-results-directory-stops-application.md)
 - [disconnect-keeps-refused-nonces](bug-disconnect-keeps-refused-nonces.md)
+- [dropped-transaction-keeps-nonce](bug-dropped-transaction-keeps-nonce.md)
 - [execution-limit-estimate](bug-execution-limit-estimate.md)
+- [follower-aborts-at-exit](bug-follower-aborts-at-exit.md)
 - [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
 - [follower-reorders-client](bug-follower-reorders-client.md)
 - [follower-skips-rejected-resend](bug-follower-skips-rejected-resend.md)
 - [followers-forward-in-a-loop](bug-followers-forward-in-a-loop.md)
 - [forwards-exhaust-follower-descriptors](bug-forwards-exhaust-follower-descriptors.md)
 - [hung-applications-count-as-ready](bug-hung-applications-count-as-ready.md)
+- [init-chain-updates-dropped-silently](bug-init-chain-updates-dropped-silently.md)
 - [large-check-batch-blocks-light-client](bug-large-check-batch-blocks-light-client.md)
 - [large-response-halts-execution](bug-large-response-halts-execution.md)
+- [large-results-are-never-fetched](bug-large-results-are-never-fetched.md)
 - [leaver-reorders-shared-transactions](bug-leaver-reorders-shared-transactions.md)
 - [leaver-reorders-transactions](bug-leaver-reorders-transactions.md)
+- [ledger-refuses-minimal-genesis](bug-ledger-refuses-minimal-genesis.md)
+- [ledger-refuses-quoted-balance](bug-ledger-refuses-quoted-balance.md)
+- [named-empty-directory-is-denied](bug-named-empty-directory-is-denied.md)
 - [next-nonce-rejected-after-failover](bug-next-nonce-rejected-after-failover.md)
 - [next-nonce-rejected-after-final](bug-next-nonce-rejected-after-final.md)
 - [non-utf8-event-halts-execution](bug-non-utf8-event-halts-execution.md)
+- [process-one-keeps-zombies](bug-process-one-keeps-zombies.md)
 - [reconnect-evicts-accepted-transfers](bug-reconnect-evicts-accepted-transfers.md)
 - [refused-resend-evicts-accepted](bug-refused-resend-evicts-accepted.md)
 - [refused-transfer-keeps-nonce](bug-refused-transfer-keeps-nonce.md)
+- [rejected-entry-disables-resend-order](bug-rejected-entry-disables-resend-order.md)
 - [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
 - [results-fill-key-directory](bug-results-fill-key-directory.md)
+- [second-level-follower-blocks-client](bug-second-level-follower-blocks-client.md)
 - [slow-clock-rejects-next-nonce](bug-slow-clock-rejects-next-nonce.md)
 - [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
 - [snapshot-request-stops-application](bug-snapshot-request-stops-application.md)
@@ -205,11 +229,14 @@ Bugs:
 - [admission-refuses-load-that-fits](bug-admission-refuses-load-that-fits.md)
 - [duplicates-were-free](bug-duplicates-were-free.md)
 - [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
+- [first-burst-refused](bug-first-burst-refused.md)
+- [fixed-cost-overfills-blocks](bug-fixed-cost-overfills-blocks.md)
 - [full-backlog-503](bug-full-backlog-503.md)
 - [gas-backlog-delays-light-client](bug-gas-backlog-delays-light-client.md)
 - [gas-backlog-refuses-light-client](bug-gas-backlog-refuses-light-client.md)
 - [k5-faulty-region-limits-blocks](bug-k5-faulty-region-limits-blocks.md)
 - [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
+- [large-payloads-starve-light-client](bug-large-payloads-starve-light-client.md)
 - [large-transaction-starved](bug-large-transaction-starved.md)
 - [long-interval-overload-expires](bug-long-interval-overload-expires.md)
 - [long-interval-overload-refuses](bug-long-interval-overload-refuses.md)
@@ -217,7 +244,11 @@ Bugs:
 - [moving-overload-expires](bug-moving-overload-expires.md)
 - [noisy-samples-set-block-limit](bug-noisy-samples-set-block-limit.md)
 - [one-slow-link-prolongs-rounds](bug-one-slow-link-prolongs-rounds.md)
+- [one-stall-collapses-block-limit](bug-one-stall-collapses-block-limit.md)
 - [overload-expires-accepted](bug-overload-expires-accepted.md)
+- [overload-times-out](bug-overload-times-out.md)
+- [own-tail-follows-restarted-lane](bug-own-tail-follows-restarted-lane.md)
+- [paused-region-throttles-chain](bug-paused-region-throttles-chain.md)
 - [short-outages-shrink-blocks](bug-short-outages-shrink-blocks.md)
 - [slow-disks-prolong-rounds](bug-slow-disks-prolong-rounds.md)
 - [successive-bursts-expire](bug-successive-bursts-expire.md)
@@ -284,6 +315,8 @@ Bugs:
 
 Bugs:
 
+- [cut-links-hide-nonces-after-a-stop](bug-cut-links-hide-nonces-after-a-stop.md)
+- [drain-assumes-unsampled-joiners](bug-drain-assumes-unsampled-joiners.md)
 - [drain-counts-attester-without-application](bug-drain-counts-attester-without-application.md)
 - [drain-counts-healthy-attesters-as-absent](bug-drain-counts-healthy-attesters-as-absent.md)
 - [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
@@ -292,6 +325,7 @@ Bugs:
 - [drain-timeout-uses-genesis-delay](bug-drain-timeout-uses-genesis-delay.md)
 - [drained-leaver-loses-transactions](bug-drained-leaver-loses-transactions.md)
 - [drained-validator-resumes-at-handover](bug-drained-validator-resumes-at-handover.md)
+- [faulty-peer-fails-every-drain](bug-faulty-peer-fails-every-drain.md)
 - [handover-confirms-running-drain](bug-handover-confirms-running-drain.md)
 - [healthy-validators-reported-down](bug-healthy-validators-reported-down.md)
 - [majority-margin-allows-slow-stop](bug-majority-margin-allows-slow-stop.md)
@@ -299,6 +333,7 @@ Bugs:
 - [margin-assumes-working-links](bug-margin-assumes-working-links.md)
 - [margin-counts-slow-region](bug-margin-counts-slow-region.md)
 - [margin-counts-slow-validator](bug-margin-counts-slow-validator.md)
+- [margin-counts-validator-without-store-votes](bug-margin-counts-validator-without-store-votes.md)
 - [margin-frozen-on-hung-disk](bug-margin-frozen-on-hung-disk.md)
 - [margin-ignores-intermittently-slow-path](bug-margin-ignores-intermittently-slow-path.md)
 - [margin-ignores-links](bug-margin-ignores-links.md)
@@ -376,6 +411,7 @@ Bugs:
 - [large-sectors](bug-large-sectors.md): writes failed on 16 KiB sectors
 - [long-gap-hides-missing-segment](bug-long-gap-hides-missing-segment.md)
 - [lost-active-log-hides-missing-segment](bug-lost-active-log-hides-missing-segment.md)
+- [lost-archive-block-prevents-restore](bug-lost-archive-block-prevents-restore.md)
 - [missing-segment-of-repairs](bug-missing-segment-of-repairs.md): some missing blocks went unnoticed
 - [numeric-file-name-discards-active-log](bug-numeric-file-name-discards-active-log.md)
 - [pruning-trusts-damaged-archive](bug-pruning-trusts-damaged-archive.md)
@@ -386,6 +422,7 @@ Bugs:
 - [saved-proof-pending-after-restart](bug-saved-proof-pending-after-restart.md)
 - [scrub-reads-page-cache](bug-scrub-reads-page-cache.md)
 - [scrub-restarts-at-first-height](bug-scrub-restarts-at-first-height.md)
+- [slow-chunk-defeats-sync-state](bug-slow-chunk-defeats-sync-state.md)
 - [slow-endpoint-defeats-sync-state](bug-slow-endpoint-defeats-sync-state.md)
 - [slow-endpoint-holds-sync-state](bug-slow-endpoint-holds-sync-state.md)
 - [slow-start-defeats-sync-state](bug-slow-start-defeats-sync-state.md)
@@ -393,6 +430,7 @@ Bugs:
 - [stop-forgets-damage](bug-stop-forgets-damage.md)
 - [store-votes-with-known-damage](bug-store-votes-with-known-damage.md)
 - [sync-state-drops-unarchived-blocks](bug-sync-state-drops-unarchived-blocks.md)
+- [sync-state-fails-after-retention-is-removed](bug-sync-state-fails-after-retention-is-removed.md)
 - [sync-state-fails-on-new-node](bug-sync-state-fails-on-new-node.md)
 - [transient-read-error-erases-index](bug-transient-read-error-erases-index.md)
 - [truncated-tail-is-missed](bug-truncated-tail-is-missed.md)
@@ -411,11 +449,15 @@ Bugs:
 - [configuration-reveals-passwords](bug-configuration-reveals-passwords.md)
 - [descriptor-sizing](bug-descriptor-sizing.md): too few file descriptors for the documented clients
 - [devnet-leaves-stale-manifest](bug-devnet-leaves-stale-manifest.md)
+- [devnet-socket-path-too-long](bug-devnet-socket-path-too-long.md)
 - [ended-address-correction-returns](bug-ended-address-correction-returns.md)
+- [genesis-ignores-misplaced-keys](bug-genesis-ignores-misplaced-keys.md)
 - [grown-set-exhausts-descriptors](bug-grown-set-exhausts-descriptors.md)
 - [handover-undoes-set-address](bug-handover-undoes-set-address.md)
 - [hung-disk-defeats-sigterm](bug-hung-disk-defeats-sigterm.md)
+- [init-drops-leaver-keys](bug-init-drops-leaver-keys.md)
 - [invalid-transport-key-accepted](bug-invalid-transport-key-accepted.md)
+- [invalid-url-exits-with-one](bug-invalid-url-exits-with-one.md)
 - [metrics-refused-at-connection-limit](bug-metrics-refused-at-connection-limit.md)
 - [missed-scrape-repeats-alert](bug-missed-scrape-repeats-alert.md)
 - [moved-devnet-hangs](bug-moved-devnet-hangs.md)
@@ -425,9 +467,11 @@ Bugs:
 - [resend-from-second-address-reorders](bug-resend-from-second-address-reorders.md)
 - [restart-loop-fires-no-alert](bug-restart-loop-fires-no-alert.md)
 - [root-writes-through-symlink](bug-root-writes-through-symlink.md)
+- [second-start-needs-lost-share](bug-second-start-needs-lost-share.md)
 - [set-address-blames-correct-validators](bug-set-address-blames-correct-validators.md)
 - [set-address-changes-file-mode](bug-set-address-changes-file-mode.md)
 - [set-address-on-empty-disk](bug-set-address-on-empty-disk.md)
+- [set-address-on-stopped-node](bug-set-address-on-stopped-node.md)
 - [set-address-root-umask](bug-set-address-root-umask.md)
 - [set-address-stalls-finality](bug-set-address-stalls-finality.md)
 - [set-address-without-share](bug-set-address-without-share.md)
@@ -455,6 +499,7 @@ Bugs:
 - [block-readers-refused](bug-block-readers-refused.md)
 - [busy-clients-take-request-memory](bug-busy-clients-take-request-memory.md)
 - [development-get-from-page](bug-development-get-from-page.md): a web page could read the diagnostics
+- [heavy-reader-cuts-slow-light-reader](bug-heavy-reader-cuts-slow-light-reader.md)
 - [http2-burst-closes-connection](bug-http2-burst-closes-connection.md)
 - [http2-busy-connection-closed](bug-http2-busy-connection-closed.md)
 - [http2-header-charge](bug-http2-header-charge.md): header memory was counted 128 times
@@ -467,12 +512,14 @@ Bugs:
 - [http2-upgrade-request-closes-connection](bug-http2-upgrade-request-closes-connection.md)
 - [light-client-refused](bug-light-client-refused.md): a client that held no memory got 429
 - [mass-resume-lag](bug-mass-resume-lag.md): subscribers that resumed together never caught up
+- [one-address-holds-all-connections](bug-one-address-holds-all-connections.md)
 - [one-batch-blocks-submissions](bug-one-batch-blocks-submissions.md)
 - [refused-batch-becomes-final](bug-refused-batch-becomes-final.md)
 - [resend-search-collapse](bug-resend-search-collapse.md): resent old transactions only timed out
 - [result-reader-denies-results](bug-result-reader-denies-results.md)
 - [small-batches-exceed-memory-bounds](bug-small-batches-exceed-memory-bounds.md)
 - [wait-ignores-timeout-on-disk-stall](bug-wait-ignores-timeout-on-disk-stall.md)
+- [wait-timeout-uses-genesis-delay](bug-wait-timeout-uses-genesis-delay.md)
 
 ## Clients
 
@@ -481,10 +528,12 @@ Bugs:
 - [client-answers](client-answers.md): chain identity, resends and extreme parameters
 - [genesis-trust](genesis-trust.md): what a client trusts in its genesis
 - [client-retry-budget](client-retry-budget.md): the clients' retries in a slow chain
+- [skipping-handovers](skipping-handovers.md)
 
 Bugs:
 
 - [block-ranges-stay-on-slow-endpoint](bug-block-ranges-stay-on-slow-endpoint.md)
+- [browser-batch-never-fails-over](bug-browser-batch-never-fails-over.md)
 - [browser-resend-hides-accepted-batch](bug-browser-resend-hides-accepted-batch.md)
 - [client-failover-reorders-batches](bug-client-failover-reorders-batches.md)
 - [compact-genesis-endpoint-sets-timeouts](bug-compact-genesis-endpoint-sets-timeouts.md)
@@ -494,6 +543,7 @@ Bugs:
 - [frozen-endpoint-blocks-retries](bug-frozen-endpoint-blocks-retries.md)
 - [hidden-tab-follow-stalls](bug-hidden-tab-follow-stalls.md)
 - [https-watch-flow-control-deadlock](bug-https-watch-flow-control-deadlock.md)
+- [large-result-is-unprovable](bug-large-result-is-unprovable.md)
 - [outcome-fails-behind-load-balancer](bug-outcome-fails-behind-load-balancer.md)
 - [outcome-fails-behind-rate-limit](bug-outcome-fails-behind-rate-limit.md)
 - [outcome-ignores-frozen-failover](bug-outcome-ignores-frozen-failover.md)
@@ -508,6 +558,7 @@ Bugs:
 - [slow-link-duplicate-downloads](bug-slow-link-duplicate-downloads.md)
 - [stream-behind-compression](bug-stream-behind-compression.md): a compressing proxy withheld events
 - [stream-failover-livelock](bug-stream-failover-livelock.md)
+- [submit-times-out-after-many-epochs](bug-submit-times-out-after-many-epochs.md)
 - [typescript-block-body-crash](bug-typescript-block-body-crash.md)
 - [typescript-concurrent-submissions-time-out](bug-typescript-concurrent-submissions-time-out.md)
 - [typescript-dispatcher-copy](bug-typescript-dispatcher-copy.md): dependence on the application's `fetch`
@@ -517,6 +568,7 @@ Bugs:
 - [typescript-follow-stays-behind](bug-typescript-follow-stays-behind.md)
 - [typescript-keeps-old-address](bug-typescript-keeps-old-address.md)
 - [typescript-lookups-inside-fetch](bug-typescript-lookups-inside-fetch.md)
+- [typescript-proved-query-times-out](bug-typescript-proved-query-times-out.md)
 - [typescript-resolves-each-name-twice](bug-typescript-resolves-each-name-twice.md)
 - [typescript-search-domain-waits](bug-typescript-search-domain-waits.md)
 - [typescript-stalled-body-hang](bug-typescript-stalled-body-hang.md)
@@ -556,6 +608,8 @@ Bugs:
 - [publication](publication.md): the runs behind the published report, its marks, and the manual
 - [figures-of-0.3.0](figures-of-0.3.0.md): faults, 4,000 validators and one machine, which 0.5.0 has not run at full size
 - [speed-on-machines](speed-on-machines.md): a wallet's wait on real machines
+- [limits-on-machines](limits-on-machines.md)
+- [random-scenarios](random-scenarios.md)
 
 Bugs:
 
@@ -569,6 +623,7 @@ Bugs:
 - [clock-skew-false-p3](bug-clock-skew-false-p3.md)
 - [clock-step-breaks-promises](bug-clock-step-breaks-promises.md)
 - [clock-step-false-p5](bug-clock-step-false-p5.md)
+- [clock-step-leaves-power-cut-unjudged](bug-clock-step-leaves-power-cut-unjudged.md)
 - [clock-step-meets-limits](bug-clock-step-meets-limits.md)
 - [corrupt-history-accepted](bug-corrupt-history-accepted.md)
 - [crash-before-fault-is-lost](bug-crash-before-fault-is-lost.md)
@@ -578,18 +633,24 @@ Bugs:
 - [failed-runs-count-once](bug-failed-runs-count-once.md)
 - [fault-on-halted-target-dropped](bug-fault-on-halted-target-dropped.md)
 - [fault-without-target-meets-limits](bug-fault-without-target-meets-limits.md)
+- [follower-skips-link-delay](bug-follower-skips-link-delay.md)
+- [follower-without-upstreams-must-agree](bug-follower-without-upstreams-must-agree.md)
 - [harness-blames-correct-cluster](bug-harness-blames-correct-cluster.md)
 - [history-max-delay-is-unchecked](bug-history-max-delay-is-unchecked.md)
 - [later-pause-hides-halt](bug-later-pause-hides-halt.md)
 - [limits-pass-on-absent-events](bug-limits-pass-on-absent-events.md)
+- [loopback-hosts-share-proxy-address](bug-loopback-hosts-share-proxy-address.md)
 - [merge-counts-history-copies-twice](bug-merge-counts-history-copies-twice.md)
 - [merge-mixes-builds](bug-merge-mixes-builds.md)
 - [merge-passes-unverified-promise](bug-merge-passes-unverified-promise.md)
 - [old-curve-survives-report](bug-old-curve-survives-report.md)
+- [outage-at-end-hides-disagreeing-applications](bug-outage-at-end-hides-disagreeing-applications.md)
 - [own-sigterm-is-unexpected-exit](bug-own-sigterm-is-unexpected-exit.md)
+- [page-omits-qualifications](bug-page-omits-qualifications.md)
 - [paused-emulator-false-halt](bug-paused-emulator-false-halt.md)
 - [paused-host-false-halt](bug-paused-host-false-halt.md)
 - [probes-add-unreported-load](bug-probes-add-unreported-load.md)
+- [progress-exceeds-duration](bug-progress-exceeds-duration.md)
 - [refusal-limit-ignores-genesis](bug-refusal-limit-ignores-genesis.md)
 - [region-loss-ignores-fault-at-zero](bug-region-loss-ignores-fault-at-zero.md)
 - [region-loss-ignores-stop](bug-region-loss-ignores-stop.md)
@@ -602,14 +663,21 @@ Bugs:
 - [report-omits-failed-run](bug-report-omits-failed-run.md)
 - [report-overwrites-run-page](bug-report-overwrites-run-page.md)
 - [report-skips-symlinked-run](bug-report-skips-symlinked-run.md)
+- [results-never-fail-over](bug-results-never-fail-over.md)
 - [resumed-sweep-keeps-share-cost](bug-resumed-sweep-keeps-share-cost.md)
 - [role-partition-false-p5](bug-role-partition-false-p5.md)
 - [run-ignores-own-scrub](bug-run-ignores-own-scrub.md)
 - [run-passes-with-diverged-applications](bug-run-passes-with-diverged-applications.md)
+- [run-passes-without-an-outcome](bug-run-passes-without-an-outcome.md)
 - [saturation-ignores-affinity](bug-saturation-ignores-affinity.md)
 - [serial-judged-at-level-full](bug-serial-judged-at-level-full.md)
+- [share-cost-measured-zero](bug-share-cost-measured-zero.md)
 - [shared-output-directory](bug-shared-output-directory.md): a run reported another run's results
+- [short-run-passes-with-diverged-applications](bug-short-run-passes-with-diverged-applications.md)
+- [slow-target-must-catch-up](bug-slow-target-must-catch-up.md)
 - [small-cpu-quota-never-saturated](bug-small-cpu-quota-never-saturated.md)
+- [subscribers-reconnect-too-often](bug-subscribers-reconnect-too-often.md)
+- [summary-invents-timeout-before-fault](bug-summary-invents-timeout-before-fault.md)
 - [summary-of-prefix-covers-history](bug-summary-of-prefix-covers-history.md)
 - [summary-omits-missing-catch-up](bug-summary-omits-missing-catch-up.md)
 - [sweep-deletes-finished-runs](bug-sweep-deletes-finished-runs.md)
@@ -637,6 +705,7 @@ Bugs:
 - [history-scenarios](history-scenarios.md): four gaps in the history check
 - [cost-of-the-safety-fixes](cost-of-the-safety-fixes.md): what the safety fixes cost together
 - [independent-check-8](independent-check-8.md): eighth independent check
+- [random-procedures](random-procedures.md)
 
 Bugs:
 

@@ -44,3 +44,5 @@ All rows but the first have the harness's newer subscribers. The change needs 25
 **Tests.** `dealings_yield_while_rounds_are_late`, which fails with a fixed rate, and those in `throttle.rs`. Only the measurement shows the pings.
 
 **Next:** let a refused subscriber wait at its endpoint, on its open connection, while no other endpoint has a newer block.
+
+`scenarios/doubling.toml`, in one run whose worst host lost 64%, took 174 s in place of 89, and so **misses its limit of 120.** Its median round went from 458 to 547 ms, a ratio of 1.19.

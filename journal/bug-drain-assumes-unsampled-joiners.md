@@ -18,3 +18,6 @@
 **Test.** `joiners_outside_the_sample_count_as_unreachable_and_a_drain_dials_them`.
 On real processes, 7 validators changed to 52, so t' = 35, and joiners were killed after their attestation, 10 of the 44 being outside the sample. With 16 killed, `drain` exits with 0.
 With 17, of which 5 were outside the sample, it exited with 0 before the fix, and now fails with `34 running validators`.
+
+**A regression nearby.** An independent test, by a model, found that with `max_delay_ms` 1500 a trial could hold no survey, so healthy attesters counted as absent. Such a drain now requests one:
+`drain_during_a_change_succeeds_at_any_time_although_surveys_are_rarer_than_trials`.

@@ -9,3 +9,5 @@
 **Fix.** `sync/lag_reporter.rs` reports only a lag that grows while data keeps arriving, and while timers, syncs and round trips are short. The tester's script then had 5,938 of 6,000 accepted, and no refusal.
 
 **Tests.** `paused_region_costs_no_rate`, and the other tests `*_costs_no_rate` in `slack.rs`.
+
+That design is [reverted too](default-slack.md#undone-again), with these tests.

@@ -18,3 +18,5 @@ For a stopped one, the command dials up to 32 members of the stored epoch with t
 **What remains.** If no peer and no upstream answers, a missed change looks like a halt of all validators. The command then trusts the stored epoch, and prints it with the old address.
 
 **Tests.** `stopped_validator_that_has_missed_a_change_needs_the_epoch`. [The random procedures](random-procedures.md) check whom each command has moved.
+
+**A regression.** An independent test, by a model, found that the command dialed with the key of a running node of 0.5.0, which does not know the request. It now dials only while no process holds the data directory. Only that test's script shows it.
