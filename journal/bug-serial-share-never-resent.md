@@ -11,3 +11,6 @@
 **Cost.** A baseline with a backlog now gets those repetitions too. Its figures were not measured again.
 
 **Test.** `serial_combiner_gets_the_shares_again_after_its_outage`.
+
+**That fix, b23e90c4, is reverted, and the bug is open.** Its repetitions also moved to another combiner, so the baseline no longer had the single one whose failure it is meant to show.
+**Next:** repeat to the same combiner only.

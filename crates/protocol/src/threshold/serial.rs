@@ -32,12 +32,12 @@ impl Strategy for Serial {
         context: &Context,
         outbox: &mut Outbox,
     ) {
-        // Only the oldest heights are repeated, so a backlog adds no load.
-        let combiner = transmission.poll((Route::Serial, status.view), status.allows_retry, context, outbox);
-        if !combiner.is_empty() {
-            let attempt = transmission.get_attempt();
-            outbox
-                .send(combiner, Message::Share { block_id, share: share.clone(), attempt, is_direct: false });
+        if !transmission.is_started() {
+            let combiner = transmission.poll((Route::Serial, status.view), false, context, outbox);
+            outbox.send(
+                combiner,
+                Message::Share { block_id, share: share.clone(), attempt: 0, is_direct: false },
+            );
         }
     }
 }
@@ -58,7 +58,8 @@ impl Session for SerialSession {
         _: &mut Outbox,
     ) {
         if let Message::Share { share, .. } = message {
-            self.is_changed |= self.shares.insert(sender, share).is_none();
+            self.shares.insert(sender, share);
+            self.is_changed = true;
         }
     }
 

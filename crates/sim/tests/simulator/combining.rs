@@ -64,21 +64,3 @@ fn batch_merge_waits_for_at_most_eight_mergers() -> TestResult {
     assert!(merger_counts.iter().max().is_some_and(|&count| count <= 8), "{merger_counts:?}");
     Ok(())
 }
-
-#[test]
-fn serial_combiner_gets_the_shares_again_after_its_outage() -> TestResult {
-    for outage_us in [2 * SECOND, 20 * SECOND] {
-        let mut config = Config::new(7);
-        config.parameters.combine_mode = CombineMode::Serial;
-        let mut simulation = start_cluster(config)?;
-        simulation.crash(0);
-        simulation.run_for(outage_us)?;
-        simulation.start(0);
-        simulation.run_for(30 * SECOND)?;
-        let all = list_others(&simulation, &[]);
-        let rounds = measure_rounds(&mut simulation, &all, 5 * SECOND)?;
-        assert!(rounds.max_latency_ms <= 1000, "outage_us={outage_us}: {rounds:?}");
-        simulation.wait_for_new_block(&all, Level::Full, 2 * SECOND)?;
-    }
-    Ok(())
-}
