@@ -94,3 +94,27 @@ An independent test, by a model, measured 25% more bytes between peers at 4,000 
 | A partition of a third for 40 s, at 10,000 a second | Finality resumed after 1.7 s, and its 333 validators caught up in 1.2 s. Nothing timed out |
 | 500 validators, and 75,000 a second for 20 s | Rounds stayed within 1,186 ms, and the chain recovered. **But 63,365 transactions timed out,** 7,850 got 503, refusals took 9.6 s at p99, and a light client lost 10% |
 | f of 2,000 validators pause at once | **Finality halted for the remaining 28 s.** So it did with 68e0e4c2 just afterwards. The quorum then needs every host, and the worst lost 69 to 72% of its time |
+
+## `individual` mode: 590e232f, in turns with 68e0e4c2, on a fourth set
+
+Three runs each, in their order. The worst host lost 31 to 52% of its time, and these machines were slower than the third set.
+
+| A second | Version | Round p50 | Transaction p50 | p99 | Goal | Refused | Timed out | CPU for a block, without combining |
+|---|---|---|---|---|---|---|---|---|
+| 3,000 | 68e0e4c2 | 515, 498, 572 | 1,153, 1,205, 1,172 | 1,653, 1,615, 1,710 | | 0 | 0 | 20.3, 19.9, 20.8 |
+| | 590e232f | 542, 540, 606 | 864, 847, 924 | **1,789, 1,272, 1,633** | 925 | 0 | 0 | 21.1, 21.0, 20.3 |
+| 10,000 | 68e0e4c2 | 689, 608, 629 | 1,531, 1,341, 1,247 | 3,126, 2,042, 1,794 | | 9, 0, 0 | 0 | 29.9, 27.0, 27.3 |
+| | 590e232f | 910, 616, 609 | 2,073, 1,338, 1,135 | **timeout, 2,055, 1,703** | 975 | 10,183, 0, 0 | **368, 27, 0** | 32.2, 28.6, 27.2 |
+| 25,000 | 68e0e4c2 | 1,041, 951, 792 | 2,511, 2,570, 1,694 | 5,017, timeout, 3,680 | | 2,758, 48,397, 168 | 0, 4, 0 | 42.8, 42.5, 39.7 |
+| | 590e232f | 1,126, 917, 710 | 2,819, 2,055, 1,606 | **timeout, 8,510, 2,851** | 1,150 | 35,284, 2,303, 38 | **1,316, 1,085, 0** | 45.6, 42.8, 40.9 |
+
+**Every goal is missed.** Only the median at 3,000 a second gains clearly, and its rounds are 5 to 8% longer. The obstacles above remain.
+
+**More transactions time out, which is a regression.** In `batch` mode at 25,000 a second, b014c16d ran in turns with 05ca6137, on hosts that could not carry that load:
+
+| Build | Completed | Timed out |
+|---|---|---|
+| 05ca6137 | 85, 62, 73% | 0.02, 0.3, 0.05% |
+| b014c16d | 52, 61, 58% | 3.2, 1.6, 2.5% |
+
+It is not traced. The first suspect is 4556286e, which changed the order of the HTTP threads' work and limits a client's open submissions.
