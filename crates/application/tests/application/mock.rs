@@ -15,6 +15,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use parking_lot::{Condvar, Mutex};
 use prost::Message;
+use rustix::event::{PollFd, PollFlags, poll};
 use tempfile::TempDir;
 use tiercert_application::{
     Options,
@@ -58,6 +59,8 @@ pub struct Process {
     check_counter: u64,
     unflushed_check_count: usize,
     is_committing: bool,
+    /// It does not block. Invariant: a connection is either in its backlog or in `sockets` while the process is unlocked.
+    listener: Option<UnixListener>,
     pub sockets: Vec<UnixStream>,
     crash_count: u64,
     is_blocked: bool,
@@ -89,7 +92,15 @@ impl Process {
         self.violations.extend((!condition).then_some(violation));
     }
 
+    fn accept_connection(&mut self) -> Option<UnixStream> {
+        let (socket, _) = self.listener.as_ref()?.accept().ok()?;
+        self.sockets.push(socket.try_clone().unwrap());
+        Some(socket)
+    }
+
     fn crash(&mut self) {
+        // The kernel also resets the connections that a dead process has not accepted.
+        while self.accept_connection().is_some() {}
         self.sockets.drain(..).for_each(|socket| drop(socket.shutdown(Shutdown::Both)));
         (self.uncommitted, self.check_counter) = (None, self.committed.counter);
         (self.unflushed_check_count, self.is_committing, self.is_blocked) = (0, false, false);
@@ -205,13 +216,17 @@ impl Mock {
     fn listen(address: &Address) -> Arc<Self> {
         let Address::Unix(path) = address else { panic!("the mock needs a Unix socket") };
         let (listener, mock) = (UnixListener::bind(path).unwrap(), Arc::<Self>::default());
+        listener.set_nonblocking(true).unwrap();
+        mock.process.lock().listener = Some(listener.try_clone().unwrap());
         let server = mock.clone();
         thread::spawn(move || {
-            for socket in listener.incoming().map(Result::unwrap) {
-                let (server, mut process) = (server.clone(), server.process.lock());
-                process.sockets.push(socket.try_clone().unwrap());
-                let crash_count = process.crash_count;
-                thread::spawn(move || server.serve_connection(socket, crash_count));
+            loop {
+                let _ = poll(&mut [PollFd::new(&listener, PollFlags::IN)], None);
+                let mut process = server.process.lock();
+                if let Some(socket) = process.accept_connection() {
+                    let (crash_count, server) = (process.crash_count, server.clone());
+                    thread::spawn(move || server.serve_connection(socket, crash_count));
+                }
             }
         });
         mock
