@@ -118,3 +118,5 @@ Three runs each, in their order. The worst host lost 31 to 52% of its time, and 
 | b014c16d | 52, 61, 58% | 3.2, 1.6, 2.5% |
 
 It is not traced. The first suspect is 4556286e, which changed the order of the HTTP threads' work and limits a client's open submissions.
+
+**The question for a fifth set of machines:** do those timeouts end with [this fix](bug-early-wait-end-multiplies-submissions.md)? One machine cannot saturate hosts separately from their senders.

@@ -10,6 +10,8 @@ const REFUSAL_DURATIONS_MS = new Map<unknown, number>([
   ["overloaded", 3000],
   ["syncing", 1000],
   ["no_quorum", 1000],
+  // A validator that stops being ready ends all its waits with this code.
+  ["timeout", 1000],
 ]);
 /** The capacity of the budget, and what a submission and a second add to it. A further attempt takes one token. */
 const MAX_TOKEN_COUNT = 32;
@@ -23,7 +25,7 @@ const MIN_OPEN_COUNT = 64;
 /** The limit on those ends this long after the endpoint's last 429. */
 const LIMIT_DURATION_MS = 3000;
 
-/** Whether `error` is a 429 or a 503 of a validator. */
+/** Whether `error` is a 429, 503 or 504 of a validator. */
 export function isTransientRefusal(error: unknown): boolean {
   return REFUSAL_DURATIONS_MS.has(getErrorCode(error));
 }

@@ -35,6 +35,7 @@ test("an endpoint with pending transactions is left only if it fails", async (co
 for (const [status, code] of [
   [429, "overloaded"],
   [503, "no_quorum"],
+  [504, "timeout"],
 ] as const) {
   test(
     `the retries after ${code} do not grow with the number of endpoints`,

@@ -55,6 +55,8 @@ const EXECUTION_MARGIN_US: i64 = 2_000_000;
 /// A generator asks for at most this many nonces at once, so that a halt causes no flood of queries.
 const MAX_RECOVERY_COUNT: usize = 16;
 const RECOVERY_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The `Retry-After` of a validator.
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// While a result is pending, a sender checks at this interval whether its nodes are down.
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -147,22 +149,19 @@ impl Generator {
         self.clients[entry as usize].get_or_init(|| {
             let plan = &self.context.plan;
             let is_extended = plan.scenario.faults.iter().any(|fault| fault.kind == FaultKind::Pause);
-            let region_size = plan.regions[plan.get_placement(entry).region].len();
-            let endpoint_count =
-                if is_extended { EXTENDED_ENDPOINT_COUNT } else { ENDPOINT_COUNT }.min(region_size);
-            let steps = (0..endpoint_count).map(|index| index * region_size / endpoint_count);
-            let mut validators: Vec<_> = steps.map(|step| plan.find_neighbor(entry, step)).collect();
-            validators.extend(self.iter_remote_entries(entry).filter(|_| is_extended));
+            let is_local = |validator: u32| {
+                let node = plan.get_serving_node(validator);
+                let address = &self.context.api_addresses[node as usize];
+                address.contains("127.0.0.1:")
+                    || (plan.get_placement(node).host == self.context.host && !address.contains('['))
+            };
+            let sender_client = self.sender_client.as_ref().filter(|_| is_local(entry));
+            let is_reachable = |validator: &u32| sender_client.is_none() || is_local(*validator);
+            let mut validators = select_region_endpoints(plan, entry, is_extended, is_reachable);
+            validators.extend(self.iter_remote_entries(entry).filter(|_| is_extended).filter(is_reachable));
             let (mut seen, nodes) =
                 (HashSet::new(), validators.into_iter().map(|validator| plan.get_serving_node(validator)));
-            let mut nodes = Vec::from_iter(nodes.filter(|&node| seen.insert(node)));
-            let is_local = |node: &u32| {
-                let address = &self.context.api_addresses[*node as usize];
-                address.contains("127.0.0.1:")
-                    || (plan.get_placement(*node).host == self.context.host && !address.contains('['))
-            };
-            let sender_client = self.sender_client.as_ref().filter(|_| is_local(&nodes[0]));
-            nodes.retain(|node| sender_client.is_none() || is_local(node));
+            let nodes = Vec::from_iter(nodes.filter(|&node| seen.insert(node)));
             (self.context.select_endpoints(sender_client.unwrap_or(&self.shared_client), &nodes), nodes)
         })
     }
@@ -328,7 +327,7 @@ impl Generator {
         if time_left.is_zero() {
             return (Outcome::TimedOut, false, 0);
         }
-        match timeout(time_left, self.submit_with_failover(transaction, entry)).await {
+        match timeout(time_left, self.submit_until_known(transaction, entry)).await {
             Ok(Ok((TransactionProof { index, finality, .. }, failover_count))) => {
                 let (latency, height) = (self.measure_latency(time_us), finality.header.height);
                 if self.proven_blocks.lock().insert((height, finality.block_hash)) {
@@ -337,14 +336,32 @@ impl Generator {
                 }
                 (Outcome::Proven(latency, height, index), false, failover_count)
             }
-            Ok(Err(reasons)) if reasons.iter().all(|(_, reason)| reason != TIMEOUT_REASON) => {
+            Ok(Err(reasons)) => {
                 let (time_us, expires_us) = (context.get_time_us(), context.get_expiry_us(transaction));
                 let is_unseen = reasons.iter().all(|(_, reason)| reason == OVERLOAD_REASON);
                 let refusal = Refusal { ordinal, is_duplicate, time_us, expires_us, reasons };
                 context.recorder.record(Event::Refusal(Box::new(refusal)));
                 (Outcome::Refused, is_unseen, 0)
             }
-            Ok(Err(_)) | Err(_) => (Outcome::TimedOut, false, 0),
+            Err(_) => (Outcome::TimedOut, false, 0),
+        }
+    }
+
+    /// After a 504 the outcome is unknown, and no later refusal changes that. So a sender resends until it has a proof,
+    /// as the API tells it to.
+    async fn submit_until_known(
+        &self,
+        transaction: &Transaction,
+        entry: u32,
+    ) -> Result<(TransactionProof, usize), Vec<(u32, String)>> {
+        match self.submit_with_failover(transaction, entry).await {
+            Err(reasons) if reasons.iter().any(|(_, reason)| reason == TIMEOUT_REASON) => loop {
+                sleep(RESEND_INTERVAL).await;
+                if let Ok(proven) = self.submit_with_failover(transaction, entry).await {
+                    return Ok(proven);
+                }
+            },
+            result => result,
         }
     }
 
@@ -385,6 +402,19 @@ impl Generator {
     }
 }
 
+/// Returns `entry`, and evenly spaced others of the reachable validators of its region.
+fn select_region_endpoints(
+    plan: &Plan,
+    entry: u32,
+    is_extended: bool,
+    is_reachable: impl Fn(&u32) -> bool,
+) -> Vec<u32> {
+    let steps = 0..plan.regions[plan.get_placement(entry).region].len();
+    let candidates = Vec::from_iter(steps.map(|step| plan.find_neighbor(entry, step)).filter(is_reachable));
+    let count = if is_extended { EXTENDED_ENDPOINT_COUNT } else { ENDPOINT_COUNT }.min(candidates.len());
+    (0..count).map(|index| candidates[index * candidates.len() / count]).collect()
+}
+
 /// Whether each endpoint gave no answer, or is catching up.
 fn are_endpoints_down(errors: &[EndpointError]) -> bool {
     errors.iter().filter_map(|error| error.failure.get_code()).all(|code| code == "syncing")
@@ -419,5 +449,18 @@ pub(super) fn get_reason(failure: &Failure) -> &str {
         Failure::Timeout => TIMEOUT_REASON,
         Failure::Invalid(_) => "invalid_response",
         _ => failure.get_code().unwrap_or(UNREACHABLE_REASON),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn sender_that_reaches_only_one_host_has_several_endpoints() {
+        let plan = Plan::new(Scenario::parse("validators = 240", &[]).unwrap(), Vec::new()).unwrap();
+        assert_eq!(select_region_endpoints(&plan, 1, true, |_| true), [1, 11, 21, 31, 41, 51, 61, 71]);
+        assert_eq!(select_region_endpoints(&plan, 1, false, |&validator| validator < 9), [1, 4, 7]);
     }
 }

@@ -19,7 +19,7 @@ use super::error::Failure;
 
 /// For this long after such an answer, an endpoint gets no submission that another has refused or is slow to prove.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
-/// For this long after a 503, which is its `Retry-After`, a submission that another has refused needs a token there.
+/// For this long after a 503, which is its `Retry-After`, or a 504, a submission that another has refused needs a token there.
 const UNREADY_DURATION: Duration = Duration::from_secs(1);
 /// The capacity of the budget, and what a submission and a second add to it. A further attempt takes one token.
 const MAX_TOKEN_COUNT: f64 = 32.0;
@@ -37,7 +37,8 @@ impl RefusalKind {
     pub fn from_failure(failure: &Failure) -> Option<Self> {
         match failure.get_code()? {
             "overloaded" => Some(Self::Overloaded),
-            "syncing" | "no_quorum" => Some(Self::Unready),
+            // A validator that stops being ready ends all its waits with `timeout`.
+            "syncing" | "no_quorum" | "timeout" => Some(Self::Unready),
             _ => None,
         }
     }

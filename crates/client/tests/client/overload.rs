@@ -112,8 +112,16 @@ async fn all_submissions_leave_a_faulty_endpoint_although_they_exceed_the_budget
 
 #[tokio::test]
 async fn chain_without_a_quorum_gets_few_further_submissions() {
-    let (client, endpoints) =
-        start_endpoints(&build_chain(1), [const { Behavior::NoQuorum }; 4], get_options());
+    check_further_submissions([const { Behavior::NoQuorum }; 4]).await;
+}
+
+#[tokio::test]
+async fn waits_that_end_early_cause_few_further_submissions() {
+    check_further_submissions([const { Behavior::Refusing(504, "timeout") }; 4]).await;
+}
+
+async fn check_further_submissions(behaviors: [Behavior; 4]) {
+    let (client, endpoints) = start_endpoints(&build_chain(1), behaviors, get_options());
     let (transaction, start) = (build_transaction(1, 0), Instant::now());
     for _ in 0..SUBMISSION_COUNT {
         client.try_submit_and_wait(&transaction, Level::Full).await.unwrap_err();
