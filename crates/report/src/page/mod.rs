@@ -6,6 +6,7 @@ mod failures;
 mod finality;
 mod latency;
 mod limits;
+mod loads;
 mod method;
 mod quorum;
 mod run;
@@ -41,7 +42,11 @@ pub fn render_report(groups: &[Group], failures: &[Failure], verdict: &Verdict) 
             html! { (finality::render_missing_modes(group)) (finality::render_finality(group, criteria)) },
         ),
         ("The doubling itself", "changes", transitions::render_all_changes(groups)),
-        ("Payment latency", "transactions", latency::render_transactions(group)),
+        (
+            "Payment latency",
+            "transactions",
+            html! { (latency::render_transactions(group)) (loads::render_loads(groups, criteria)) },
+        ),
         ("What doubling costs", "cost", cost::render_usage(group, &sizes)),
         ("The peak load", "peak", transitions::render_all_peaks(groups)),
         ("The loss of a region", "region-loss", transitions::render_all_region_losses(groups)),

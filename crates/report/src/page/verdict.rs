@@ -110,7 +110,8 @@ fn render_procedure(groups: &[Group], criteria: Criteria) -> Markup {
     let slowest = doublings.reduce(|left, right| if get_key(&right) > get_key(&left) { right } else { left });
     html! {
         @if let Some((run, outcome)) = slowest.zip(slowest.and_then(describe_changes)) {
-            "Over two thirds of the operators must approve the new set. " a href="#changes" { (outcome) } (describe_other_width(run, groups))
+            "Over two thirds of the operators must approve the new set. " a href="#changes" { (outcome) }
+            " " (describe_load(run)) (describe_other_width(run, groups))
         } @else if groups[0].get_first_run().epochs.is_empty() {
             "The measured version cannot change its validator set, so doubling it takes a new chain."
         } @else {

@@ -3,7 +3,9 @@
 use serde_json::json;
 use tiercert_report::{
     Answer,
-    results::{Batches, EpochSummary, Executions, Expectation, FaultOutcome, Summary},
+    results::{
+        Batches, Disturbance, EpochSummary, Executions, Expectation, FaultOutcome, Percentiles, Summary,
+    },
 };
 use tiercert_types::development::CombineMode::Batch;
 
@@ -61,13 +63,47 @@ pub fn create_region_loss_run() -> Summary {
     run
 }
 
+/// Returns a run of 60 s with 1,000 validators at `rate` transactions a second.
+pub fn create_load_run(rate: u32) -> Summary {
+    let mut run = rename_run(create_run(1000, Batch, 1, 120, |_| 400.0 + f64::from(rate / 100)), "load");
+    run.scenario["load"]["transactions_per_second"] = rate.into();
+    run
+}
+
+#[test]
+fn latency_is_listed_for_each_load_of_comparable_runs() {
+    let mut runs = [25_000, 1000, 3000, 4000, 5000, 6000].map(create_load_run);
+    runs[1] = create_steady_run(Batch, 400.0);
+    runs[0].transactions.completed -= 30;
+    runs[0].transactions.latency_ms = Percentiles { p50: Some(910.0), p99: None, max: None };
+    runs[3].layout.block_interval_ms = 250;
+    runs[4].layout.links.pop();
+    runs[5].disturbance = Some(Disturbance {
+        start_s: 10.0,
+        full_p99_before_ms: None,
+        full_p99_after_ms: None,
+        time_to_normal_s: None,
+    });
+    let report = Report::build(&runs);
+    report.assert_page_contains(
+        "25,000</th><td>910 ms</td><td class=\"alert\">timeout †</td><td>30 of 120</td><td>650 ms</td><td>650 ms †</td>",
+    );
+    let page = report.read_file("report.html");
+    let cells = page.split("<th scope=\"row\" data-label=\"Transactions a second\">").skip(1);
+    assert_eq!(
+        Vec::from_iter(cells.map(|cell| cell.split('<').next().unwrap())),
+        ["1,000", "3,000", "25,000"]
+    );
+    assert!(!Report::build(&runs[1..2]).read_file("report.html").contains("At each load"));
+}
+
 #[test]
 fn doubling_shows_its_three_phases_and_reaches_the_first_screen() {
     let mut runs = [create_steady_run(Batch, 400.0), create_doubling_run()];
     let report = Report::build(&runs);
     for expected_text in [
         "#changes\">500 validators became 1,000 on the running chain, in 20.5 s. Slowest round: 560 ms",
-        "0 of 100 rounds. Share width: 4.</a>",
+        "0 of 100 rounds. Share width: 4.</a> 0 of 100 transactions failed at 1,000 a second.",
         "epoch 0, 500 validators</th><td>20</td><td>0</td><td>0</td><td>400 ms",
         "change to epoch 1</th><td>41</td><td>0</td><td>0</td><td>540 ms",
         "epoch 1, 1,000 validators</th><td>39</td><td>0</td><td>0</td><td>450 ms",
