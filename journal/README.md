@@ -606,6 +606,7 @@ Bugs:
 - [baseline](baseline.md)
 - [slow-paths](slow-paths.md): the time of preparation, `genesis`, reports and the TypeScript replay
 - [publication](publication.md): the runs behind the published report, its marks, and the manual
+- [figures-of-0.5.0](figures-of-0.5.0.md): the published runs of 0.5.0, its comparison with 0.4.0, the highest rates and slow links
 - [figures-of-0.3.0](figures-of-0.3.0.md): faults, 4,000 validators and one machine, which 0.5.0 has not run at full size
 - [speed-on-machines](speed-on-machines.md): a wallet's wait on real machines
 - [limits-on-machines](limits-on-machines.md)

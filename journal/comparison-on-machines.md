@@ -63,7 +63,7 @@ The median is 8 ms higher on average, where d2f32c0 had 30 ms in two of three pa
 
 ## The final code on the machines
 
-These are all runs of e9fe1862, in order, after the published ones. [Performance](../docs/performance.md) has their latencies. None violated a promise.
+These are all runs of e9fe1862, in order, after the published ones. [The figures of 0.5.0](figures-of-0.5.0.md) have their latencies. None violated a promise.
 
 | Scenario | Result | CPU ms a block | Run queue, ms a block | Worst steal time, % |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Figures of 0.3.0 and 0.4.0 that were not measured again
 
-The manual has only the figures of 0.5.0. These are the earlier ones, most of them for cases that 0.5.0 has not run at full size. Times are in ms.
+These are the figures before [those of 0.5.0](figures-of-0.5.0.md), most of them for cases that 0.5.0 has not run at full size. Times are in ms.
 Unless a section names another commit, they are single runs of 9a2bdb2 (0.3.0) at share width 6, on 24 virtual machines of 8 cores in three regions, with MTU 1,500, cubic and 0.1% loss.
 Some fault scenarios were shortened: to 7 s where f fall silent, and to 18 to 70 s for withholding, slow validators and the rolling restart.
 `scenarios/faults` ran at af75863, and the power cut at 9568a0d or de5defb.

@@ -11,7 +11,7 @@ All runs are of bda82fe, with MTU 1,500, cubic and 0.1% loss. The cluster cost 3
 
 ## The doubling works
 
-One run. [The figures](../docs/performance.md#doubling) meet the limits on timeouts, missed slots, activation and memory, and miss the full p99 of 500 ms.
+One run. [The figures](figures-of-0.5.0.md#doubling) meet the limits on timeouts, missed slots, activation and memory, and miss the full p99 of 500 ms.
 The miss is not traced. The p99 of a block's arrival is 610 ms against a median of 160, so most of the tail precedes the first vote. A validator waited 108 ms a block
 for a core, and the worst host had 55% steal time. The calibrated share width has not run.
 

@@ -51,4 +51,4 @@ No run had a timeout, a missed slot or a violation.
 | 10,000 a second at one validator | 418 | 661 / 1,097 | None | 126 |
 | 25,000 a second for 1 s | 333 | 603 / 1,152 | None | 73 |
 
-More validators were not tried here: see [performance](../docs/performance.md) for 4,000, and [where the time goes](where-the-time-goes.md) for hosts that run out of CPU time.
+More validators were not tried here: see [the figures of 0.3.0](figures-of-0.3.0.md) for 4,000, and [where the time goes](where-the-time-goes.md) for hosts that run out of CPU time.
