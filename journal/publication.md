@@ -61,3 +61,30 @@ These were done by hand, once each, with development builds of 0.5.0. No test re
 | All tests but the simulator's and the doctests, on two cores with a raised priority on a busy machine | All passed, without a change. The process tests took about 30 minutes in all |
 | Devnets of 0.1.0, 0.2.0 and 0.3.0, resumed with 0.5.0 | Each kept its proofs, changed its epoch, pruned its heights, and proved its first payment through an archive. No segment was due for deletion yet |
 | tower-abci 0.19.1's `kvstore_38`, and a Python store that checks the order of calls | With 10 SIGKILLs of a node and 10 of its application at random times, 30 of 30 results were proved, and no node diverged or reported a violation |
+
+## The second publication: one commit in under an hour
+
+The page on performance had become a diary of six commits, which is now [in the journal](figures-of-0.5.0.md). The machines were available for 50 minutes, once.
+
+- **Each point of the curve is one run of 300 rounds,** the least that a verdict needs, in place of three runs of five minutes. So its p99 is the fourth slowest round, and the three runs of 0.5.0 show what that hides: 424, 465 and 520 ms.
+  The run with 250 ms blocks and that of 1,500 validators in five regions are gone, and runs at 3,000 and 10,000 transactions a second are new.
+- **Each run is a sweep of its own.** A sweep ends when a host loses its connection, and its later runs were then lost too.
+- **Groups of machines run different parts,** and `--merge` joins them. It refuses two results for one sweep, so nobody picks the better one.
+  A curve needs like machines, so the backlog moved to the part that has its cure.
+- **The page lists a transaction's latency at each load.** It had that only for the setup of the answer, and in separate sentences from 10,000 a second on.
+
+### The doubling at share width 6
+
+It took 395 s with 0.5.0, of which 359 were dealings. A ceremony now [yields](bug-ceremony-ruins-finality.md), down to a quarter of its rate, which gives at most 1,480 s if the blocks keep their interval. The one run at width 1 suggests 800 to 900 s.
+An unfinished change leaves availability unverified, and so the verdict inconclusive. Each of the 24 machines has 26 GB for 42 validators.
+
+| Option | Result |
+|---|---|
+| 540 s at 1,000 transactions a second, as before | 22 GB a host. It ends only if the ceremony hardly yields |
+| 1,560 s at 1,000 a second | 34 GB, by the harness's formula. It needs 32 or more machines |
+| Pruning | A node keeps the blocks of a change in progress |
+| End the run soon after the change | All hosts, the schedule and the checks take the length from the scenario. Not built |
+| 1,560 s at 250 a second | Chosen: the harness asks for 20.8 GB. The page states that load beside the result |
+
+The limits stay: 480 s for the change, and a p99 of 500 ms. If the change ends early, the quiet rounds after it flatter the p99 of the whole run, so the page and the manual give that of the change itself.
+All parts in sequence take 56 minutes, so the doubling needs machines of its own.
