@@ -128,14 +128,12 @@ impl Cluster {
     ///
     /// Returns the processes that had already ended, other than in order after [`Self::terminate`].
     pub fn kill(&mut self, indices: &[u32]) -> Vec<Exit> {
-        let mut exits = Vec::new();
+        let terminated_indices = Vec::from_iter(self.terminating.keys().copied());
         let mut killed = BTreeMap::new();
-        for (children, may_exit) in [(&mut self.children, false), (&mut self.terminating, true)] {
-            let mut targets = indices.iter().filter_map(|index| children.remove_entry(index)).collect();
-            let ended = iter::from_fn(|| reap_exited_child(&mut targets, &self.layout));
-            exits.extend(ended.filter(|exit| !(may_exit && exit.is_orderly())));
-            killed.append(&mut targets);
+        for children in [&mut self.children, &mut self.terminating] {
+            killed.extend(indices.iter().filter_map(|index| children.remove_entry(index)));
         }
+        let mut exits = Vec::from_iter(iter::from_fn(|| reap_exited_child(&mut killed, &self.layout)));
         // An error means that the child is already reaped.
         killed.values_mut().for_each(|child| drop(child.kill()));
         killed.retain(|_, child| {
@@ -144,6 +142,8 @@ impl Cluster {
                 .is_ok_and(|status| !status.success() && status.signal() != Some(Signal::KILL.as_raw()))
         });
         exits.extend(iter::from_fn(|| reap_exited_child(&mut killed, &self.layout)));
+        // A process that SIGTERM is still ending keeps that status in spite of SIGKILL.
+        exits.retain(|exit| !(terminated_indices.contains(&exit.index) && exit.is_orderly()));
         exits
     }
 
