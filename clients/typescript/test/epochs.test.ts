@@ -188,8 +188,9 @@ test("a stale endpoint does not win while the handovers of a current one arrive"
 test("a replay waits for no timer, as in a hidden tab", { timeout: 60_000 }, async (context) => {
   const { client } = await startEndpoints(context, [serveChain()], {}, genesis);
   const startTimer = globalThis.setTimeout;
-  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number) =>
-    startTimer(callback, delayMs === 0 ? 120_000 : delayMs).unref(),
+  // The timers of `fetch` have parameters.
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number, ...parameters: []) =>
+    startTimer(callback, delayMs === 0 ? 120_000 : delayMs, ...parameters).unref(),
   );
   for await (const { value } of client.follow({ fromHeight: 1, signal: context.signal }))
     if (value.header.height === finalities.length) return assert.deepEqual(value, finalities.at(-1));

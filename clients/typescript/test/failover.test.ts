@@ -251,8 +251,11 @@ for (const isForged of [false, true]) {
         chain.genesis,
       );
       // On a loaded machine, pairings would make the client itself slower than the stream.
-      context.mock.method(client.verifier, "verifyFinality", ({ header, full }: Finality) =>
-        assert.deepEqual(full, chain.getFinality(header.height).full),
+      context.mock.method(client.verifier, "verifyFinalities", (batch: Finality[]) =>
+        batch.map(({ header, full }) => {
+          assert.deepEqual(full, chain.getFinality(header.height).full);
+          return "full";
+        }),
       );
       for await (const { value, endpoint } of client.followHeaders({
         fromHeight: 1,
