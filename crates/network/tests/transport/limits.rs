@@ -6,12 +6,17 @@ use std::{
     io::Read,
     net::{SocketAddr, TcpListener},
     process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tiercert_network::{Event, Priority};
+use tokio::io::AsyncReadExt;
 
 use crate::{
     authentication::{is_closed, open_stream},
@@ -100,16 +105,43 @@ async fn a_flooding_peer_starves_nobody_and_gets_backpressure() {
     cluster.wait_for_messages(0, 20_001 - senders.len()).await;
 }
 
+/// Passes only the first `byte_count` bytes of each connection to `target`, and counts the connections that have sent those.
+/// A paused sender would not do, since one write may put a whole frame into the kernel.
+async fn forward_prefixes(
+    listener: tokio::net::TcpListener,
+    target: SocketAddr,
+    byte_count: u64,
+    prefix_count: Arc<AtomicUsize>,
+) {
+    while let Ok((inbound, _)) = listener.accept().await {
+        let prefix_count = prefix_count.clone();
+        tokio::spawn(async move {
+            let (requests, mut to_dialler) = inbound.into_split();
+            let (mut responses, mut to_target) = tokio::net::TcpStream::connect(target).await?.into_split();
+            let mut prefix = requests.take(byte_count);
+            let forward_prefix = async {
+                let copied_bytes = tokio::io::copy(&mut prefix, &mut to_target).await?;
+                Ok(prefix_count.fetch_add(usize::from(copied_bytes == byte_count), Relaxed))
+            };
+            tokio::try_join!(forward_prefix, tokio::io::copy(&mut responses, &mut to_dialler))
+        });
+    }
+}
+
 #[tokio::test]
 async fn incomplete_frames_cost_bounded_memory_and_block_nobody() {
-    let mut cluster = start_star(14).await;
+    let (mut cluster, prefix_count) = (Cluster::new(14), Arc::<AtomicUsize>::default());
+    (0..2).for_each(|index| cluster.start_node(index));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.genesis.validators[0].address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(forward_prefixes(listener, cluster.get_address(0), 2_000_000, prefix_count.clone()));
+    (2..14).for_each(|index| cluster.start_node(index));
+    for node_index in 1..14 {
+        cluster.connect_nodes(node_index, 0).await;
+    }
     for node_index in 2..14 {
-        let limit = cluster.get_statistics(node_index).bytes_sent + 1_500_000;
         cluster.send_control(node_index, 0, vec![0; MAX_MESSAGE_BYTES]);
-        while cluster.get_statistics(node_index).bytes_sent < limit {
-            cluster.nodes[0].drain_events();
-            cluster.nodes[node_index].drain_events();
-        }
+        cluster.run_until(|_| prefix_count.load(Relaxed) == node_index - 1).await;
         cluster.nodes[node_index].is_paused = true;
         cluster.run_step().await;
         assert!(cluster.get_statistics(0).buffered_bytes <= TOTAL_BYTES);
