@@ -184,15 +184,16 @@ fn joiner_attests_results_and_balances_agree_across_a_change_of_the_set() {
     let remaining = String::from_iter(ledger.cluster.get_genesis().validators[..3].iter().map(format_entry));
     fs::write(workspace.get_path("remaining.toml"), remaining).unwrap();
     let connection = format!("--genesis genesis.json --endpoint {}", ledger.cluster.get_api_url(FOLLOWER));
-    workspace.run(&format!(
-        "epoch propose --roster remaining.toml joiner/roster-entry.toml --out change.json {connection}"
-    ));
+    // Validator 2 does not attest once its application has stalled.
+    let options = "--roster remaining.toml joiner/roster-entry.toml --set min_attestations=3";
+    workspace.run(&format!("epoch propose {options} --out change.json {connection}"));
 
     // Two stopped applications leave results pending, which only the new set can certify.
     [2, 3].into_iter().for_each(|index| ledger.signal_application(index, Signal::STOP));
     wait_for_status(&ledger.cluster.get_api_url(0), |status| {
         status.application.is_some_and(|own| own.app_height == own.certified_app_height + 8)
     });
+    ledger.wait_for_state(2, ApplicationState::Replaying);
     for index in 0..3 {
         workspace.run(&format!(
             "epoch approve change.json --config {}",
