@@ -8,6 +8,7 @@ use tiercert_devnet::PortRange;
 use tiercert_types::{Level, State};
 
 use crate::{
+    drain::run_undisturbed_trial,
     followers::{start_follower, start_follower_on},
     probes::open_request,
     support::{
@@ -86,7 +87,7 @@ fn followers_that_list_each_other_forward_past_a_drained_validator_and_stopped_u
     let first = start_follower_on(&cluster, "first", &upstreams[0], first_port);
     let second = start_follower_on(&cluster, "second", &upstreams[1], second_port);
     let config = cluster.processes.get_layout().validators[&0].config.display();
-    cluster.workspace.run(&format!("drain --config {config}"));
+    run_undisturbed_trial(|| cluster.workspace.spawn(&format!("drain --config {config}"))).assert_exit(0, "");
     for follower in [&first, &second] {
         finalize_transaction(cluster.get_genesis(), &follower.api_url, &follower.api_url, Level::Full);
     }

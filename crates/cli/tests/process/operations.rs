@@ -8,8 +8,11 @@ use tiercert_config::{load_validator, read_genesis};
 use tiercert_devnet::PortRange;
 use tiercert_types::{Genesis, Level, TransactionProof, VoteLogState};
 
-use crate::support::{
-    ClusterSlot, EXECUTABLE, Process, Workspace, assert_retained, finalize_transaction, wait_for_status,
+use crate::{
+    drain::run_undisturbed_trial,
+    support::{
+        ClusterSlot, EXECUTABLE, Process, Workspace, assert_retained, finalize_transaction, wait_for_status,
+    },
 };
 
 const VALIDATOR_COUNT: usize = 4;
@@ -75,9 +78,11 @@ impl Operators {
             .replace("127.0.0.1:8600", &self.get_address(index))
             .replace("validator.example.com:9600", &self.get_address(VALIDATOR_COUNT + index))
             .replace("moved.example.com:9601", &self.get_address(2 * VALIDATOR_COUNT));
-        let mut shell = Command::new("sh");
-        shell.args(["-c", &format!("{SHELL_PRELUDE}{commands}"), EXECUTABLE]);
-        let mut process = self.workspace.spawn_command(shell);
+        let mut process = run_undisturbed_trial(|| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", &format!("{SHELL_PRELUDE}{commands}"), EXECUTABLE]);
+            self.workspace.spawn_command(shell)
+        });
         process.assert_exit(0, "");
         process.read_stdout()
     }

@@ -7,7 +7,7 @@ use serde_json::json;
 use tiercert_types::{ApplicationState, Level, Transaction};
 
 use super::cluster::{ApplicationCluster, FOLLOWER, build_transaction};
-use crate::support::*;
+use crate::{drain::run_undisturbed_trial, support::*};
 
 /// What one answer may accept: the five blocks of the pool, and those of the slots of 200 ms that the 2 s of the admission touch.
 const MAX_ACCEPTED_BLOCK_COUNT: usize = 5 + 11;
@@ -99,6 +99,7 @@ fn drain_fails_and_the_margin_is_0_while_another_application_is_down() {
     nodes.wait_for_state(1, ApplicationState::Disconnected);
     wait_for_status(&api_url, |status| status.quorum_margin == Some(0) && status.down_validators.len() == 1);
     let drain = format!("drain --config {}", nodes.get_path(2, "config.toml").display());
-    nodes.cluster.workspace.spawn(&drain).assert_exit(1, "awaited their certified results");
+    run_undisturbed_trial(|| nodes.cluster.workspace.spawn(&drain))
+        .assert_exit(1, "awaited their certified results");
     assert_eq!(nodes.execute_transaction(0, &build_transaction("later"), Level::Saved).result.code, 0);
 }

@@ -19,6 +19,7 @@ use tiercert_types::{DrainState, Role};
 
 use self::chain::Chain;
 use crate::{
+    drain::run_undisturbed_trial,
     overload::subscribe_to_finality,
     probes::fetch_metric,
     support::{EXECUTABLE, fetch_json, wait_for, wait_for_status},
@@ -348,7 +349,7 @@ fn damaged_starts_of_an_earlier_and_the_present_epoch_are_fetched_from_peers() {
 #[test]
 fn drained_validator_stays_drained_in_the_next_epoch() {
     let mut chain = Chain::start();
-    chain.workspace.run("drain --config node-3/config.toml");
+    run_undisturbed_trial(|| chain.workspace.spawn("drain --config node-3/config.toml")).assert_exit(0, "");
     chain.approve_change(&[3, 0, 1, 2], "--set min_attestations=3");
     let status = wait_for_status(&chain.get_url(3), |status| status.epoch == 1 && status.index == 0);
     wait_for_status(&chain.get_url(3), |later| later.full_height > status.full_height + 3);
