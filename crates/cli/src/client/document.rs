@@ -47,21 +47,20 @@ impl<T> WithEpochs<T> {
     }
 }
 
-/// Reads a sequence of responses of `GET /v1/epochs/{epoch}`.
+/// Reads a JSON array or a sequence of responses of `GET /v1/epochs/{epoch}`.
 pub fn read_epoch_proofs(path: &Path) -> anyhow::Result<Vec<EpochProof>> {
     let bytes = read_input(path, MAX_INPUT_BYTES)?;
     let text = encoding_rs::UTF_8.decode(&bytes).0;
-    let proofs = serde_json::Deserializer::from_str(&text).into_iter().map(|json| parse_epoch_proof(json?));
-    proofs.collect::<anyhow::Result<_>>().with_context(|| format!("{}: invalid epoch proof", path.display()))
+    let proofs: serde_json::Result<Vec<BoundedEpochProof>> = if text.trim_start().starts_with('[') {
+        serde_json::from_str(&text)
+    } else {
+        serde_json::Deserializer::from_str(&text).into_iter().collect()
+    };
+    let proofs = proofs.with_context(|| format!("{}: invalid epoch proof", path.display()))?;
+    Ok(proofs.into_iter().map(|BoundedEpochProof(proof)| proof).collect())
 }
 
-/// serde buffers `handover` like a `Value`, so each proof has the same limit.
-fn parse_epoch_proof(json: &RawValue) -> anyhow::Result<EpochProof> {
-    ensure!(json.get().len() <= MAX_PROOF_BYTES, "it exceeds the limit of {MAX_PROOF_BYTES} bytes");
-    Ok(serde_json::from_str(json.get())?)
-}
-
-/// An element of `epochs`.
+/// serde buffers `handover` like a `Value`, so each proof has the limit [`MAX_PROOF_BYTES`].
 #[derive(Deserialize)]
 #[serde(try_from = "Box<RawValue>")]
 struct BoundedEpochProof(EpochProof);
@@ -70,7 +69,8 @@ impl TryFrom<Box<RawValue>> for BoundedEpochProof {
     type Error = anyhow::Error;
 
     fn try_from(json: Box<RawValue>) -> anyhow::Result<Self> {
-        parse_epoch_proof(&json).map(Self)
+        ensure!(json.get().len() <= MAX_PROOF_BYTES, "it exceeds the limit of {MAX_PROOF_BYTES} bytes");
+        Ok(Self(serde_json::from_str(json.get())?))
     }
 }
 

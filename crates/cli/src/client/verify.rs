@@ -30,8 +30,8 @@ pub struct Arguments {
     /// The limit is 1 MiB, or 81 MiB with "transactions" and "epochs".
     #[arg(value_name = "PROOF.json")]
     proof: PathBuf,
-    /// Responses of GET /v1/epochs/EPOCH, for a proof that does not include the handovers up to its epoch.
-    /// With an endpoint, missing ones are downloaded.
+    /// Responses of GET /v1/epochs/EPOCH, concatenated or as a JSON array, for a proof that does not include the
+    /// handovers up to its epoch. With an endpoint, missing ones are downloaded.
     #[arg(long, value_name = "FILE")]
     epochs: Vec<PathBuf>,
     /// Replaces the genesis, with --chain-id. Only the threshold signature is then checked.

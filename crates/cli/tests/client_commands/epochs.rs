@@ -46,6 +46,9 @@ fn verify_takes_missing_epochs_from_files_or_from_an_endpoint() {
     let [first, second] = [0, 1].map(|index| json!(chain.epochs[index].proof));
     workspace.write_file("epochs.json", format!("\u{feff}{second:#}\r\n{first}"));
     workspace.verify_proof(&proof, "--epochs epochs.json").expect_code(0);
+    // The clients' `get_epoch_proofs` and `getEpochProofs` return an array.
+    workspace.write_file("array.json", format!("\n{:#}", json!([first, second])));
+    workspace.verify_proof(&proof, "--epochs array.json").expect_code(0);
     workspace.verify_proof(&proof, "--epochs genesis.json").expect_error(2, "genesis.json");
     let genesis = &chain.keys.genesis;
     workspace
