@@ -1,14 +1,18 @@
 //! `epoch propose`, `approve` and `status`: a change of the validator set of a running chain.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use clap::{Args, Subcommand};
 use tiercert_client::{Client, Options};
 use tiercert_config::{
     ChangeRequest, NodeConfig, NodeKeys, create_change, read_change, read_genesis, write_change,
 };
-use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary};
+use tiercert_dkg::{ApprovedChange, CeremonyStatus, Change, ChangeSummary, Step};
 use tiercert_node::control::{Request, send_request};
 use tiercert_types::{Epoch, EpochInfo, GenesisCoverage};
 
@@ -23,6 +27,10 @@ use crate::{
 
 /// The node answers between two blocks of a ceremony, one of which can take many seconds.
 const APPROVAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// For the end of a handover, in addition to the time of [`HANDOVER_BLOCK_COUNT`] blocks.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
+const HANDOVER_BLOCK_COUNT: u64 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum EpochCommand {
@@ -46,7 +54,7 @@ pub struct ProposeArguments {
     /// The new file that receives the change.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Set a parameter, share_width or min_attestations. It may be repeated.
+    /// Set a parameter, share_width, min_attestations or retain_blocks. It may be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Replace the group key. Every verifier with only the group key must then install the new one.
@@ -87,9 +95,33 @@ pub async fn run_command(command: EpochCommand) -> anyhow::Result<()> {
     }
 }
 
+/// Returns a status of the endpoint's latest epoch. A node evaluates blocks after it has published them, so `/v1/change`
+/// lags behind `/v1/status`. With `awaits_ready_change`, an epoch that a ready change is about to end does not count.
+async fn wait_for_change_status(
+    client: &Client,
+    awaits_ready_change: bool,
+) -> anyhow::Result<CeremonyStatus> {
+    let (endpoints, started_at) = (client.get_endpoints(), Instant::now());
+    let timeout = HANDOVER_TIMEOUT
+        + Duration::from_millis(HANDOVER_BLOCK_COUNT * client.get_genesis().block_interval_ms);
+    let latest_epoch = Epoch(endpoints.get_status().await?.value.epoch);
+    loop {
+        let status: CeremonyStatus = endpoints.get_change_status().await?.value;
+        let is_ready = status.change.as_ref().is_some_and(|change| change.step == Step::Ready);
+        let cause = if status.epoch < latest_epoch {
+            format!("the endpoint is in epoch {latest_epoch}, but still evaluates epoch {}", status.epoch)
+        } else if is_ready && awaits_ready_change {
+            format!("epoch {} has a ready change, and accepts no other", status.epoch)
+        } else {
+            return Ok(status);
+        };
+        ensure!(started_at.elapsed() < timeout, "{cause}: repeat this command later");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// An endpoint that lies about the epoch or the sequence number only causes a change that every node refuses.
-async fn fetch_current_epoch(client: &Client) -> anyhow::Result<(CeremonyStatus, Arc<EpochInfo>)> {
-    let status: CeremonyStatus = client.get_endpoints().get_change_status().await?.value;
+async fn fetch_epoch_info(client: &Client, status: &CeremonyStatus) -> anyhow::Result<Arc<EpochInfo>> {
     let is_compact = client.get_genesis().validators.iter().any(|validator| validator.digest.is_some());
     if status.epoch == Epoch::ZERO
         && (is_compact || client.get_genesis_coverage() != GenesisCoverage::Complete)
@@ -98,8 +130,7 @@ async fn fetch_current_epoch(client: &Client) -> anyhow::Result<(CeremonyStatus,
             "a change of epoch 0 needs the complete genesis, with addresses and share_keys"
         )));
     }
-    let current = client.get_epoch_info(status.epoch).await?;
-    Ok((status, current))
+    Ok(client.get_epoch_info(status.epoch).await?)
 }
 
 fn print_summary(change: &Change, current: &EpochInfo, json: bool) -> anyhow::Result<()> {
@@ -135,7 +166,8 @@ async fn propose_change(arguments: ProposeArguments) -> anyhow::Result<()> {
         connection,
     } = arguments;
     let client = connection.create_client()?;
-    let (status, current) = fetch_current_epoch(&client).await?;
+    let status = wait_for_change_status(&client, true).await?;
+    let current = fetch_epoch_info(&client, &status).await?;
     let request = ChangeRequest {
         roster_paths: roster,
         settings: set,
@@ -173,7 +205,7 @@ async fn approve_change(arguments: ApproveArguments) -> anyhow::Result<()> {
         ))
     })?;
     let client = Client::for_local_node(read_genesis(&config.genesis)?, config.api.address)?;
-    let (_, current) = fetch_current_epoch(&client).await?;
+    let current = fetch_epoch_info(&client, &wait_for_change_status(&client, false).await?).await?;
     let change = read_change(&arguments.file, client.get_genesis(), &current)?;
     if !arguments.dry_run {
         let approved =

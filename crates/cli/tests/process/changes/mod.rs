@@ -5,6 +5,7 @@ mod approvals;
 pub mod chain;
 mod dkg;
 mod procedures;
+mod proposals;
 mod pruning;
 mod roles;
 

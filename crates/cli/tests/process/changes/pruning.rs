@@ -51,7 +51,7 @@ fn serve_false_answers(
 }
 
 /// Returns the URL of a proxy of `source_url`. `edit` gets the path and the body of each answer, and returns its status.
-fn serve_answers(
+pub fn serve_answers(
     source_url: String,
     edit: impl Fn(&str, &mut Vec<u8>) -> u16 + Send + Sync + 'static,
 ) -> String {
