@@ -78,7 +78,7 @@ impl SetupChain {
             Error::reject_file(&vote_path, "no entry of the roster has this operator's keys")
         })?;
         let draft = draft_genesis(&roster, settings)?;
-        prepare_config(&init, &draft, index as u32)?;
+        let data_directory = init.directory.join(prepare_config(&init, &draft, index as u32)?.data_dir);
 
         let inputs = encode_json(&(&draft, &roster, min_attestations, attempt));
         let seed = Hash::compute(&[b"tiercert/v1/setup-chain", inputs.as_bytes()]);
@@ -107,6 +107,13 @@ impl SetupChain {
 
         let directory = init.directory.join(format!("{SETUP_PREFIX}{:.SETUP_ID_LENGTH$}", genesis.chain_id));
         let config_path = directory.join(CONFIG_FILE);
+        // `install_result` writes its genesis first, and can be repeated. Before that, nothing may be in its way.
+        if !directory.join(RESULT_GENESIS_FILE).exists() {
+            [GENESIS_FILE, SHARE_KEY_FILE]
+                .iter()
+                .try_for_each(|name| check_absent(&init.directory.join(name)))?;
+            tiercert_storage::check_initializable(&data_directory)?;
+        }
         let listen_address =
             init.listen_address.unwrap_or_else(|| derive_listen_address(&genesis.validators[index].address));
         let mut config = create_config(index as u32, genesis.chain_id, listen_address);

@@ -42,6 +42,17 @@ pub fn initialize(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>
     }
 }
 
+/// Creates `data_directory`, and fails unless it is writable and holds no log, so that [`initialize`] can succeed.
+pub fn check_initializable(data_directory: &Path) -> Result<()> {
+    let directory = Directory::lock(data_directory)?;
+    if has_started(&directory)? || directory.contains(FIRST_NAME)? {
+        return Err(Error::AlreadyInitialized { path: directory.path.clone() });
+    }
+    let path = directory.path.join(INCOMPLETE_NAME);
+    NamedFile::create(path.clone())?;
+    std::fs::remove_file(&path).add_context("remove", &path)
+}
+
 /// As [`initialize`], in a `data_directory` that must not exist. The caller syncs the file system before the validator
 /// starts.
 pub fn initialize_without_sync(data_directory: &Path, chain_id: Hash, owner: impl Into<Owner>) -> Result<()> {

@@ -34,7 +34,7 @@ pub use archive::mark_archive;
 pub use directory::{create_directory, is_directory_locked};
 pub use epochs::{read_epoch_file, read_latest_epoch_start};
 pub use error::{Error, Result};
-pub use first_log::{initialize, initialize_without_sync};
+pub use first_log::{check_initializable, initialize, initialize_without_sync};
 pub use floor_file::read_floor_epoch;
 pub use owner::Owner;
 pub use pruning::{PrunedSegment, SegmentPruner};

@@ -60,6 +60,18 @@ fn operators_get_one_genesis_although_one_first_has_other_options_and_one_crashe
     [0, 3].into_iter().for_each(|node| chain.assert_share_is_used(node));
 }
 
+/// No other operator runs, so a command that starts the ceremony never ends.
+#[test]
+fn directory_that_cannot_take_the_result_is_refused_before_the_ceremony() {
+    let chain = create_operators();
+    chain.run_program("touch file node-1/genesis.json");
+    spawn_dkg(&chain, 0, "--data-dir file/data").assert_exit(1, "cannot create the directory");
+    spawn_dkg(&chain, 1, "").assert_exit(2, "genesis.json already exists");
+    chain.run_program("mkdir node-2/data");
+    chain.run_program("touch node-2/data/active.log");
+    spawn_dkg(&chain, 2, "").assert_exit(2, "node-2/data");
+}
+
 #[test]
 fn operator_that_missed_the_ceremony_votes_and_gets_its_share_from_a_change() {
     let mut chain = create_operators();
