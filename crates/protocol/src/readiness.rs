@@ -36,6 +36,10 @@ pub struct Readiness {
     pub inherited_until_us: u64,
     /// `None` before the first quorum.
     has_quorum: Option<bool>,
+    /// Whether a survey of this epoch has had a result. Until then, the margin counts only this validator.
+    has_survey: bool,
+    /// Whether the margin is 0 only because the latest block shows a quorum that the surveys do not.
+    is_margin_raised: bool,
     /// When the quorum margin was last 0.
     zero_margin_at_us: Option<u64>,
     quorum_loss_count: u64,
@@ -79,6 +83,8 @@ impl Readiness {
             ready_until_us: 0,
             inherited_until_us: 0,
             has_quorum: None,
+            has_survey: false,
+            is_margin_raised: false,
             zero_margin_at_us: None,
             quorum_loss_count: 0,
             quorum_recovery_count: 0,
@@ -134,6 +140,7 @@ impl Readiness {
                 .min(clock.get_max_lag_ms(context.now));
         }
         self.health.is_backlog_full = chain.get_windows().is_backlog_full();
+        self.has_survey |= !surveys.get_voters().is_empty();
         let reason = self.find_reason(clock, chain, context, timers);
         self.update_up_validators(reason, (surveys, ability), links, chain, context);
         if reason.is_none()
@@ -143,7 +150,7 @@ impl Readiness {
             // An epoch begins ready, and before its first survey.
             && !surveys.get_voters().is_empty()
         {
-            self.report_zero_margin(context.now.monotonic_us);
+            self.report_zero_margin(context);
         }
         if std::mem::replace(&mut self.health.not_ready_reason, reason) != reason {
             self.report_change(context);
@@ -213,7 +220,8 @@ impl Readiness {
         margin =
             margin.min(links.compute_max_margin(&up_validators, surveys.iter_unreached_counts(), context));
         // The latest block of a ready validator shows a quorum, even if the surveys have omitted some of it.
-        if margin < 0 && reason.is_none() {
+        self.is_margin_raised = margin < 0 && reason.is_none();
+        if self.is_margin_raised {
             let proof = tree.get_prepare_proof(tree.get_latest_block().header.get_view()).cloned();
             if let Some(votes) = proof.or_else(|| chain.iter_preliminary().next_back()) {
                 up_validators.union_with(&votes.aggregate.signers);
@@ -235,26 +243,35 @@ impl Readiness {
             self.health.down_validators =
                 validators.filter(|&validator| !up_validators.contains(validator)).collect();
             (self.up_validators, self.health.quorum_margin) = (up_validators, margin);
-            if margin < 0 && (!voters.is_empty() || self.has_quorum.is_some()) {
+            if margin < 0 && (!voters.is_empty() || self.has_survey && self.has_quorum.is_some()) {
                 let Health { down_validators, quorum_margin, .. } = &self.health;
                 tracing::warn!(quorum_margin, ?down_validators, "too few validators answer for a quorum");
             }
         }
     }
 
-    fn report_zero_margin(&mut self, now_us: u64) {
+    fn report_zero_margin(&mut self, context: &Context) {
+        let now_us = context.now.monotonic_us;
         if self
             .zero_margin_at_us
             .replace(now_us)
             .is_none_or(|time_us| time_us + MARGIN_LOG_INTERVAL_US <= now_us)
         {
             let down_validators = &self.health.down_validators;
-            tracing::warn!(?down_validators, "the quorum margin is 0: one more failure stops finality");
+            let explanation = if self.up_validators.count() <= context.config.threshold {
+                "one more failure stops finality"
+            } else if self.is_margin_raised {
+                "fewer than t validators have answered the latest surveys, although blocks become final"
+            } else {
+                "links between running validators are down or slow, so one more failure can stop finality"
+            };
+            tracing::warn!(?down_validators, "the quorum margin is 0: {explanation}");
         }
     }
 
     fn report_change(&mut self, context: &Context) {
         let Health { not_ready_reason, quorum_margin, clock_error_ms, .. } = self.health;
+        let quorum_margin = self.has_survey.then_some(quorum_margin);
         match not_ready_reason {
             None if self.has_quorum.replace(true) == Some(false) => {
                 self.quorum_recovery_count += 1;
