@@ -156,7 +156,7 @@ pub(super) async fn query_application(
     let (host, query) = (api.get_application()?, parse_json::<Query>(&body)?);
     if !host.serves_queries {
         return Err(ErrorCode::Forbidden
-            .with_message("application.serve_queries is false on this node: query a follower"));
+            .with_message("this node serves no queries: application.serve_queries is false, the default where config.toml has vote_key"));
     }
     let height = match query.app_height.map(i64::try_from) {
         None => api.ledger.get_progress().ensure_ready().and(host.ensure_ready()).and(Ok(0))?,

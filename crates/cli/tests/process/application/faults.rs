@@ -148,17 +148,39 @@ fn diverged_nodes_serve_no_result_of_their_own_and_recover_with_their_data_direc
     let certified_app_height = nodes.fetch_certified_app_height();
     nodes.assert_finality_continues();
     assert_eq!(nodes.fetch_certified_app_height(), certified_app_height);
+    // It follows more than `MAX_UNCERTIFIED_COUNT` blocks without a new result.
+    let unexecuted_height = wait_for_status(&nodes.cluster.get_api_url(0), |_| true).saved_height;
 
     nodes.cluster.processes.kill(&diverging);
     diverging.iter().for_each(|&index| fs::remove_dir_all(nodes.get_path(index, "application")).unwrap());
     nodes.cluster.restart(&diverging);
     nodes.execute_transaction(0, &build_transaction("needs validator 1"), Level::Saved);
+    for suffix in [String::new(), format!("/{}", proof.result.id)] {
+        let path = format!("/v1/blocks/{unexecuted_height}/results{suffix}");
+        let (status, body) = nodes.send_with_retries(0, &path, None);
+        let message = format!("the block at height {unexecuted_height} is empty and is never executed");
+        assert_eq!((status, &body["error"]["message"]), (404, &json!(message)));
+    }
     for index in diverging {
         nodes.wait_for_state(index, ApplicationState::Ready);
         nodes.verify_result(nodes.send_with_retries(index, &result_path, None), &transaction, Level::Full);
     }
     nodes.cluster.restart(&[2]);
     nodes.assert_equal_histories();
+}
+
+#[test]
+fn node_with_keys_refuses_queries_and_names_the_setting() {
+    let mut nodes = ApplicationCluster::start_test_application(-1);
+    nodes.cluster.processes.kill(&[1]);
+    let path = nodes.get_path(1, "config.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("serve_queries = true\n", "")).unwrap();
+    nodes.cluster.restart(&[1]);
+    nodes.wait_for_state(1, ApplicationState::Ready);
+    let (status, body) = nodes.send_with_retries(1, "/v1/query", Some(&json!({"path": "", "data": ""})));
+    // A leaver and a joiner are followers, so the message must not blame the role.
+    let message = body["error"]["message"].as_str().unwrap();
+    assert!(status == 403 && message.contains("vote_key") && !message.contains("follower"), "{body}");
 }
 
 #[test]
