@@ -65,7 +65,7 @@ def list_refusals(exchange: Exchange) -> list[tuple[str, bool]]:
     request = exchange.parameters["request"]
     ids = map(compute_transaction_id, request if exchange.operation == "batch" else [request])
     if (exchange.operation, exchange.status) != ("batch", 200):
-        # A wait that ends early says that its transaction was passed on.
+        # A wait that ends after its transaction was passed on gets 504, which is no refusal.
         is_refused = exchange.status in REFUSAL_STATUSES
         return [(item, is_refused) for item in ids]
     codes = (entry.get("error", {}).get("code") for entry in exchange.body)

@@ -111,7 +111,7 @@ impl Waits {
         loop {
             self.ledger.wait_for_change(level, &mut reported_expiry).await;
             self.stream_signals[level as usize].send_replace(());
-            // Streams write their events before the waiters build proofs: see journal/http-delivery.md.
+            // Streams write their events first, since the waiters' proofs would delay every subscriber.
             tokio::task::yield_now().await;
             self.wait_signals[level as usize].send_replace(());
             if level == Level::Preliminary {

@@ -1,4 +1,5 @@
-//! Decides when glibc returns freed memory to the kernel. See `journal/slow-clients.md`.
+//! Decides when glibc returns freed memory to the kernel. An allowance stays in the heap for reuse, and a thread
+//! periodically releases the excess. `journal/slow-clients.md` has the measurements.
 
 use std::time::Duration;
 

@@ -25,7 +25,7 @@ const MAX_SYNC_RATIO: u64 = 16;
 /// With longer syncs, readiness has no time to spare for a delayed saved certificate.
 const MAX_SHARED_SYNC_US: u64 = 200_000;
 /// The syncs that the validators of a shared disk request together take at most this multiple of the median one.
-/// Only a large set uses it: see `journal/ordinary-load.md`.
+/// It applies from [`LARGE_SET_SIZE`] on, where its gain was measured. A smaller set uses [`MAX_SYNC_COUNT`].
 const SHARED_SYNC_LEAD_COUNT: u64 = 4;
 /// After this many longer syncs in a row, the log uses group commit.
 const SLOW_SYNC_COUNT: usize = 3;

@@ -14,7 +14,7 @@ use super::{
 use crate::keys::Verifier;
 
 /// A shard of at least this size sends an early sum of this part of its votes, for one more pairing check.
-/// See `journal/ordinary-load.md`.
+/// `journal/ordinary-load.md` has the measurements.
 const MIN_EARLY_SHARD_SIZE: usize = 16;
 const EARLY_SUM_DIVISOR: usize = 4;
 

@@ -37,7 +37,7 @@ fn encode_base(sequence: Sequence) -> BlockId {
 /// How a source uses its tail at the present load.
 #[derive(Clone, Copy)]
 pub struct TailPlan {
-    /// That of the last batch for a proposer.
+    /// By how much the last batch for a proposer precedes the latest sending time of the direct path.
     pub lead_us: u64,
     /// Whether the tail continues after that batch. Otherwise the block carries it only if the batch is not sent in time.
     pub goes_inline: bool,

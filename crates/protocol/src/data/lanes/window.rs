@@ -21,7 +21,7 @@ const INITIAL_BYTES: usize = 384 << 10;
 const INCREASE_BYTES: usize = 30 << 10;
 /// The queueing at which a limited lane's window is steady.
 const TARGET_QUEUEING_US: u64 = 200_000;
-/// The share of a lane scales that within these bounds.
+/// A lane scales [`TARGET_QUEUEING_US`] by the square root of the mean load over its own, within these bounds.
 const MIN_TARGET_FACTOR: f64 = 0.6;
 const MAX_TARGET_FACTOR: f64 = 2.5;
 /// After this much queueing an acknowledgement is late. Until then, the window doubles in each round trip.
@@ -31,13 +31,14 @@ pub const LIMITED_US: u64 = 1_000_000;
 
 /// A region keeps up if a third of its validators have acknowledged a batch of this age.
 const REGION_CHECK_US: u64 = 600_000;
-/// One that was inactive may have no room on its links. It counts as lagging for `FAILURE_US` more, and each relapse doubles that.
+/// A region that was inactive may have saturated links. It counts as lagging for a further `FAILURE_US`, which doubles
+/// with each new inactivity up to this bound.
 const MAX_SUSPICION_US: u64 = 64 * FAILURE_US;
 /// An idle lane forgets half of what its links have carried in this time.
 const PROVEN_HALF_LIFE_US: u64 = 30_000_000;
 
-/// A limited lane's window holds this many full batches, so that acknowledgements return while others are under way. Any
-/// other has one less.
+/// The window of a limited lane holds this many full batches, so that acknowledgements return while others are under way.
+/// That of an unlimited lane holds `BATCH_COUNT - 1` larger ones.
 const BATCH_COUNT: usize = 3;
 /// A small window holds fewer, since on slow links and hosts the messages of a smaller batch cost more than its payload.
 const MIN_BATCH_BYTES: usize = 32_000;
@@ -69,13 +70,13 @@ pub struct Window {
     last_sequence: Sequence,
     /// The batch that the next check of the regions is for, with its monotonic sending time.
     checked_batch: Option<(Sequence, u64)>,
-    /// The result of the last one.
+    /// The result of the last check of the regions.
     pub do_regions_keep_up: bool,
     /// For how long after its last inactivity a region counts as lagging, and the monotonic end of that.
     suspicion_us: u64,
     suspect_until_us: u64,
     released_at_us: Option<u64>,
-    /// That of the latest released batch.
+    /// The round trip of the latest released batch.
     round_trip_us: u64,
 }
 
