@@ -39,7 +39,7 @@ fn start_cluster(validator_count: usize, joiner_count: usize) -> Result<Simulati
 
 #[test]
 fn joiner_logs_no_margin_before_its_first_survey() -> Result<(), Violation> {
-    for pause_us in [0, 4 * SECOND] {
+    for pause_us in [4 * SECOND, 0] {
         let mut simulation = start_cluster(13, 1)?;
         simulation.start_change(&Vec::from_iter(0..14), Parameters::default());
         simulation
