@@ -117,6 +117,30 @@ Three runs each, in their order. The worst host lost 31 to 52% of its time, and 
 | 05ca6137 | 85, 62, 73% | 0.02, 0.3, 0.05% |
 | b014c16d | 52, 61, 58% | 3.2, 1.6, 2.5% |
 
-It is not traced. The first suspect is 4556286e, which changed the order of the HTTP threads' work and limits a client's open submissions.
+## A fifth set: do those timeouts end with [their fix](bug-early-wait-end-multiplies-submissions.md)?
 
-**The question for a fifth set of machines:** do those timeouts end with [this fix](bug-early-wait-end-multiplies-submissions.md)? One machine cannot saturate hosts separately from their senders.
+One machine cannot saturate hosts separately from their senders. These machines carried 25,000 a second with every build, so the original case did not repeat, and the load was raised to 60,000.
+Three runs of each build, in turns, in `batch` mode. The worst host lost 7 to 49% of its time. The fix also changes the harness, which now resends after a 504, so its timeouts are not counted alike.
+
+| A second | Build | Completed | Timed out | Transaction p99, ms | The busiest harness, cores |
+|---|---|---|---|---|---|
+| 25,000 | 05ca6137 | All | 0 | 1,760; 1,938; 1,238 | 0.3 |
+| | 590e232f | All | 0 | 1,642; 1,591; 1,228 | 0.3 |
+| | 71d7a69c, with the fix | All | 0 | 1,567; 1,902; 1,564 | 0.3 |
+| 60,000 | 05ca6137 | 64, 77, 78% | 3.4, 6.9, 3.3% | | 2.0, 2.3, 2.3 |
+| | 590e232f | 70, 75, 68% | 2.4, 0.5, 0.7% | | 1.7, 1.6, 1.1 |
+| | 71d7a69c | 64, 77, 85% | **4.1,** 0.03, 0.3% | | 1.3, 0.7, 0.6 |
+
+So the senders work less, and no build is clearly behind 05ca6137. An overload still times out in part.
+
+With 71d7a69c, `ordinary/own-validator-frozen` met its limits in one run, under BBR. `restart-while-f-silent` recovered in 2.0 and 1.5 s, against its limit of 3, and 138 and 4 of its 24,868 transactions timed out.
+590e232f had taken 5.8 s in one run on other machines.
+
+## On one quiet machine: 590e232f, in turns with 68e0e4c2
+
+| Scenario | Figure | 68e0e4c2 | 590e232f |
+|---|---|---|---|
+| 300 validators, 3,000 a second | Transaction p99, ms | 1,385; 1,333; 1,399 | 927; 934; 933 |
+| | Round p50, ms | About 372 | About 383 |
+| `zaredo.toml` | Transaction p99, ms | 2,169; 1,773; 1,692 | 1,554; 1,631; 1,971 |
+| | Missed slots | 4, 2, 1 | 1, 1, 1 |

@@ -67,14 +67,33 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
     );
     let reply = request_drain(&config, &genesis, timeout)?
         .map_err(|cause| anyhow!("{cause}. The validator has resumed, and is not safe to stop"))?;
-    if matches!(reply, Reply::Follower) {
-        return print_line(
+    print_line(describe_success(&reply))
+}
+
+fn describe_success(reply: &Reply) -> &'static str {
+    match reply {
+        Reply::Follower => {
+            "The node is a follower, so it casts no vote. It runs release 0.5.0, which cannot drain a follower:\n\
+             it still accepts clients, and what it has forwarded may not be saved. Stop it only while no change runs."
+        }
+        Reply::DrainedFollower => {
             "The node is a follower, so it casts no vote, and may be stopped.\n\
-             It refuses clients until `tiercert drain --undo` or a restart.",
-        );
+             It refuses clients until `tiercert drain --undo` or a restart."
+        }
+        _ => {
+            "The validator is drained, and may be stopped.\n\
+             It casts no vote and refuses clients until `tiercert drain --undo` or a restart."
+        }
     }
-    print_line(
-        "The validator is drained, and may be stopped.\n\
-         It casts no vote and refuses clients until `tiercert drain --undo` or a restart.",
-    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reply_of_a_follower_of_release_0_5_0_is_not_described_as_a_drain() {
+        let text = describe_success(&serde_json::from_str(r#""follower""#).unwrap());
+        assert!(text.contains("still accepts clients") && !text.contains("may be stopped"), "{text}");
+    }
 }

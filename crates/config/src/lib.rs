@@ -43,7 +43,7 @@ pub use keys::{EntryLabels, Keys, ROSTER_ENTRY_FILE, generate_keys, rewrite_rost
 pub use node::{ApiConfig, CONFIG_FILE, DATA_DIRECTORY, DevelopmentConfig, NodeConfig};
 pub use privileges::{switch_to_directory_owner, switch_to_node_owner};
 pub use roster::{list_roster_files, read_roster, write_roster};
-pub use secrets::{CeremonyKeys, KeyHandles, NodeKeys, erase_keys};
+pub use secrets::{CeremonyKeys, KeyHandles, NodeKeys, erase_keys, is_erasure_recorded};
 pub use setup::{
     InitOptions, Initialization, NodeSetup, ValidatorSetup, initialize_validator, install_validator,
     load_node, load_validator,

@@ -15,9 +15,9 @@ use tiercert_types::PublicKey;
 use crate::{
     NodeConfig, Result, erase_file,
     file::{list_paths, open_entry},
-    keys::{ShareFile, read_transport_secret, read_vote_secret},
+    keys::{SHARE_KEY_FILE, ShareFile, read_transport_secret, read_vote_secret},
     leftovers::{erase_leftovers, try_all},
-    read_json, replace_json,
+    read_genesis, read_json, replace_json,
 };
 
 /// The directory entries from which a node has read its keys. They follow a rename, and give no access to the content.
@@ -77,6 +77,11 @@ pub(crate) fn find_erasure_record(config: &NodeConfig) -> Option<PathBuf> {
     record_paths.chain(get_fallback_record_path(config)).find(|path| path.exists())
 }
 
+/// Whether a process has begun to erase `vote_key`.
+pub fn is_erasure_recorded(config: &NodeConfig, vote_key: PublicKey) -> bool {
+    find_erasure_record(config).and_then(|path| read_json(&path).ok()) == Some(ErasureRecord { vote_key })
+}
+
 impl NodeKeys {
     /// Returns `None` for a follower without keys.
     pub fn read(config: &NodeConfig) -> Result<Option<Self>> {
@@ -125,6 +130,7 @@ pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey, handles: &KeyHandles
             run_and_erase_stack(|| ShareFile::read(path).map(is_own))
         })
     });
+    let share_paths = share_paths.chain(find_unlisted_share(config, vote_path, vote_key));
     let record = ErasureRecord { vote_key };
     let recorded = try_all(vote_paths.iter().filter(|path| path.exists()), |path| {
         replace_json(&get_record_path(path), &record)
@@ -140,6 +146,15 @@ pub fn erase_keys(config: &NodeConfig, vote_key: PublicKey, handles: &KeyHandles
         .and(try_all(BTreeSet::from_iter(directories), erase_leftovers))
         .and(sealed_paths.and_then(|paths| try_all(paths, |path| erase_file(&path))))
         .and(try_all(&key_paths, |path| erase_file(path)))
+}
+
+/// Returns the file beside `vote_path` with the genesis's share of `vote_key`, which `init --without-share` does not list.
+fn find_unlisted_share(config: &NodeConfig, vote_path: &Path, vote_key: PublicKey) -> Option<PathBuf> {
+    let path = vote_path.with_file_name(SHARE_KEY_FILE);
+    let (chain_id, index) =
+        run_and_erase_stack(|| ShareFile::read(&path).map(|file| (file.chain_id, file.index))).ok()?;
+    let owner_key = read_genesis(&config.genesis).ok()?.validators.get(index as usize)?.vote_key;
+    (chain_id == config.chain_id && owner_key == vote_key).then_some(path)
 }
 
 /// Returns the present path of `handle`, and `configured_path` unless that may now hold another key. An operator can

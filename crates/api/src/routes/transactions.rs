@@ -73,6 +73,8 @@ struct Wait<'a> {
     client: ClientId,
     id: Hash,
     expires_at_ms: Option<u64>,
+    /// The block in which the request has found it. The index may have evicted it since.
+    found_height: Option<Height>,
     timeout_ms: u64,
     deadline: Instant,
     slot: Option<Lease>,
@@ -90,7 +92,7 @@ impl<'a> Wait<'a> {
             .unwrap_or(api.ledger.clock.get_inclusion_timeout_ms())
             .min(api.limits.max_wait_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        Self { api, client, id, expires_at_ms, timeout_ms, deadline, slot: None }
+        Self { api, client, id, expires_at_ms, found_height: None, timeout_ms, deadline, slot: None }
     }
 
     /// Counts this wait against `max_waits`, which must precede any waiting.
@@ -116,15 +118,19 @@ impl<'a> Wait<'a> {
         })?
     }
 
+    async fn wait_for_inclusion(&self) -> Result<(Height, Option<usize>)> {
+        let waits = &self.api.waits;
+        let (height, index) = match self.found_height {
+            Some(height) => (height, None),
+            None => waits.wait_for_inclusion(self.id, self.expires_at_ms, self.client, self.deadline).await?,
+        };
+        waits.wait_for_height(height, Level::Preliminary).await.map(|()| (height, index))
+    }
+
     async fn wait_for_proof(mut self, level: Level) -> Result<TransactionProof> {
         self.reserve_slot()?;
         let ApiState { waits, history, ledger, .. } = self.api;
-        let inclusion = async {
-            let (height, index) =
-                waits.wait_for_inclusion(self.id, self.expires_at_ms, self.client, self.deadline).await?;
-            waits.wait_for_height(height, Level::Preliminary).await.map(|()| (height, index))
-        };
-        let (height, index) = self.apply_timeout(level, Duration::ZERO, inclusion).await?;
+        let (height, index) = self.apply_timeout(level, Duration::ZERO, self.wait_for_inclusion()).await?;
         // The path is computed while the certificates of the higher levels are still being formed.
         let (index, path) = match index.zip(ledger.get_recent_block(height)) {
             Some((index, block)) => (index as u32, block.compute_audit_path(index)),
@@ -141,12 +147,7 @@ impl<'a> Wait<'a> {
     async fn wait_for_result(mut self, level: Level) -> Result<ResultProof> {
         self.reserve_slot()?;
         let result = async {
-            let (height, _) = self
-                .api
-                .waits
-                .wait_for_inclusion(self.id, self.expires_at_ms, self.client, self.deadline)
-                .await?;
-            self.api.waits.wait_for_height(height, Level::Preliminary).await?;
+            let (height, _) = self.wait_for_inclusion().await?;
             wait_for_result(self.api, height, &self.id, level).await
         };
         // The box keeps the futures of other submissions small.
@@ -258,8 +259,9 @@ pub(super) async fn get_transaction(
     let level = query.level.unwrap_or_default();
     match locate_transaction(&api, client, &id, &query).await? {
         Location::Block(height) => get_proof(&api, height, id, level).await,
-        Location::Awaited => {
-            Wait::new(&api, client, id, None, query.timeout_ms).wait_for_proof(level).await.map(Json)
+        Location::Awaited(found_height) => {
+            let wait = Wait { found_height, ..Wait::new(&api, client, id, None, query.timeout_ms) };
+            wait.wait_for_proof(level).await.map(Json)
         }
     }
 }
@@ -277,19 +279,22 @@ pub(super) async fn get_transaction_result(
     let level = query.level.unwrap_or_default();
     match locate_transaction(&api, client, &id, &query).await? {
         Location::Block(height) => get_result(&api, height, &id, level).await.map(Json),
-        Location::Awaited => {
-            Wait::new(&api, client, id, None, query.timeout_ms).wait_for_result(level).await.map(Json)
+        Location::Awaited(found_height) => {
+            let wait = Wait { found_height, ..Wait::new(&api, client, id, None, query.timeout_ms) };
+            wait.wait_for_result(level).await.map(Json)
         }
     }
 }
 
 enum Location {
     Block(Height),
-    /// The request waits, for a recent or a future block.
-    Awaited,
+    /// The request waits, for the block at this height if it has found one.
+    Awaited(Option<Height>),
 }
 
 /// Nothing checks `expires_at_ms` against `id`, so it only selects where to search, and never yields `expired`.
+///
+/// Invariant: what the lookup with the expiry finds is not looked up again, since the index may evict it meanwhile.
 async fn locate_transaction(
     api: &ApiState,
     client: ClientId,
@@ -297,9 +302,9 @@ async fn locate_transaction(
     query: &ProofQuery,
 ) -> Result<Location> {
     let progress = api.ledger.get_progress();
-    if let Some(expires_at_ms) = query.expires_at_ms
-        && let Ok(Lookup::Evicted) = api.ledger.find_transaction(&progress, id, Some(expires_at_ms))
-    {
+    let lookup =
+        query.expires_at_ms.and_then(|expiry| api.ledger.find_transaction(&progress, id, Some(expiry)).ok());
+    if let (Some(expires_at_ms), Some(Lookup::Evicted)) = (query.expires_at_ms, &lookup) {
         let (last_height, deadline) =
             (progress.get_height(Level::Preliminary), Instant::now() + 2 * MAX_READ_DELAY);
         // The box keeps the futures of waits small.
@@ -311,10 +316,11 @@ async fn locate_transaction(
             ))
         });
     }
+    let found_height = if let Some(Lookup::Found(height)) = lookup { Some(height) } else { None };
     if query.wait == Some(true) {
-        Ok(Location::Awaited)
+        Ok(Location::Awaited(found_height))
     } else {
-        find_recent_height(api, id).map(Location::Block)
+        found_height.map_or_else(|| find_recent_height(api, id), Ok).map(Location::Block)
     }
 }
 

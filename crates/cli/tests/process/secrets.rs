@@ -259,6 +259,23 @@ fn leaver_erases_its_vote_key_and_its_share_in_memory() {
     fragments.assert_absent(&mappings, read_genesis(&chain.get_path(3, "genesis.json")).unwrap().chain_id.0);
 }
 
+#[test]
+fn leaver_without_peers_repeats_an_erasure_that_failed() {
+    let mut chain = Chain::start();
+    chain.run_program("cp -a node-3/vote.key node-3/share.key .");
+    chain.start_joiners(&[4]);
+    chain.change_members(&[0, 1, 2, 4], "");
+    let paths = ["vote.key", "share.key"].map(|name| chain.get_path(3, name));
+    let wait_for_erasure =
+        || wait_for("the erasure", || paths.iter().all(|path| !path.exists()).then_some(()));
+    wait_for_erasure();
+    chain.kill_nodes(&[0, 1, 2, 3, 4]);
+    // As if the files had been read-only.
+    chain.run_program("cp -a vote.key share.key node-3");
+    chain.spawn_nodes(&[3]);
+    wait_for_erasure();
+}
+
 /// Runs `tiercert` with the highest core size limit, and aborts it once `wait_until_keys_are_used` returns.
 #[track_caller]
 fn assert_no_core_dump(workspace: &Workspace, arguments: &str, wait_until_keys_are_used: impl FnOnce()) {

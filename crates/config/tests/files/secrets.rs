@@ -113,3 +113,17 @@ fn erasure_is_recorded_in_the_data_directory_if_the_key_directory_refuses_that()
     let other_config = NodeConfig { transport_key: Some(ceremony.get_path("1/transport.key")), ..config };
     assert!(NodeKeys::read(&other_config).is_err());
 }
+
+#[test]
+fn erasure_covers_an_own_share_that_the_configuration_does_not_list() {
+    for (share_index, is_erased) in [(0, true), (1, false)] {
+        let ceremony = Ceremony::new();
+        let config = initialize_validator(&ceremony.get_init_options(0)).unwrap().config;
+        let vote_key = NodeKeys::read(&config).unwrap().unwrap().vote_key;
+        let share_path = ceremony.get_path("0/share.key");
+        fs::copy(ceremony.get_init_options(share_index).share, &share_path).unwrap();
+        let config = NodeConfig { share_key: None, index: None, ..config };
+        erase_keys(&config, vote_key, &KeyHandles::default()).unwrap();
+        assert_eq!(share_path.exists(), !is_erased);
+    }
+}

@@ -5,6 +5,7 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tiercert_api::Ledger;
+use tiercert_config::is_erasure_recorded;
 use tiercert_dkg::{Ceremony, Checkpoint, Eligibility, Participant, ShareError, Step};
 use tiercert_network::SUPPORTED_PROTOCOL_VERSIONS;
 use tiercert_protocol::{CeremonyUpdate, NextEpoch};
@@ -66,6 +67,16 @@ impl Resources {
             && earlier_epochs.any(|epoch| self.read_epoch(epoch).is_ok_and(|(info, _)| is_listed(&info)))
     }
 
+    /// Whether an earlier process has begun to erase the keys. That needs no peer, which a leaver may no longer reach.
+    fn has_unfinished_erasure(&self) -> bool {
+        let files = &self.files;
+        files.is_vote_key_removed()
+            || (files.vote_key.is_some_and(|vote_key| is_erasure_recorded(&files.config, vote_key))
+                && self
+                    .read_epoch(self.reader.get_epoch())
+                    .is_ok_and(|(info, _)| self.has_left_before(&info)))
+    }
+
     /// Returns the epoch of the log, or else the one whose ceremony dealt the present shares: if this node lacks its
     /// share, must find that ceremony's blocks before it prunes them, or supplies them as an archive.
     fn find_first_epoch(&self) -> Result<Epoch> {
@@ -108,10 +119,10 @@ fn retry_until_success<T>(mailbox: &Mailbox, mut operation: impl FnMut() -> Resu
 }
 
 pub fn run_ceremonies(resources: &Resources, mailbox: &Mailbox) -> ! {
-    if resources.files.is_vote_key_removed()
+    if resources.has_unfinished_erasure()
         && let Err(error) = resources.files.erase_secrets()
     {
-        tracing::error!("erase the shares and their backups yourself: {error:#}");
+        tracing::error!("erase the vote key, the shares and their backups yourself: {error:#}");
     }
     let mut epoch = retry_until_success(mailbox, || resources.find_first_epoch());
     loop {

@@ -35,8 +35,9 @@ pub enum ForceRequest {
 #[serde(rename_all = "snake_case")]
 pub enum Reply {
     Done,
-    /// The node needs no drain.
+    /// A follower of release 0.5.0, which drains nothing.
     Follower,
+    DrainedFollower,
     Report(Box<ForceReport>),
     Summary(ForceSummary),
     PeerEpoch(Option<Epoch>),

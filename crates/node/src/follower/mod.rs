@@ -351,7 +351,7 @@ impl Driver<'_> {
                 not_ready_reason: self.follower.get_not_ready_reason(),
             });
         }
-        if self.node.drain_requests.poll_result(self.drain, Reply::Follower) {
+        if self.node.drain_requests.poll_result(self.drain, Reply::DrainedFollower) {
             self.drain = DrainStatus::default();
         }
     }
