@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, io, sync::Once};
 
-use tiercert_sim::{Config, MILLISECOND, ProcessId, SECOND, Simulation, Traffic, Violation};
+use tiercert_sim::{Config, ProcessId, SECOND, Simulation, Traffic, Violation};
 use tiercert_types::Parameters;
 
 thread_local! {
@@ -39,14 +39,13 @@ fn start_cluster(validator_count: usize, joiner_count: usize) -> Result<Simulati
 
 #[test]
 fn joiner_logs_no_margin_before_its_first_survey() -> Result<(), Violation> {
-    for pause_us in [4 * SECOND, 0] {
+    for pause_us in [8 * SECOND, 0] {
         let mut simulation = start_cluster(13, 1)?;
         simulation.start_change(&Vec::from_iter(0..14), Parameters::default());
-        simulation
-            .wait_until("the next epoch begins", 15 * SECOND, |simulation| simulation.get_epoch() == 1)?;
-        while simulation.get_validator(13).is_none() {
-            simulation.run_for(MILLISECOND)?;
-        }
+        // Only the joiner logs this line, at its entry into the epoch.
+        simulation.wait_until("the joiner is ready", 15 * SECOND, |_| {
+            LOG.with_borrow(|log| String::from_utf8_lossy(log).contains("the validator is ready"))
+        })?;
         // The joiner's inherited readiness ends before it has an answer.
         simulation.drop_traffic(&Vec::from_iter(0..13), &[13], &Traffic::ALL, pause_us);
         simulation.run_for(pause_us + 10 * SECOND)?;
