@@ -26,10 +26,10 @@ const MAX_VIEW_DELAY_COUNT: u64 = 5;
 
 #[derive(Args)]
 pub struct DrainArguments {
-    /// The config.toml of the running validator.
+    /// The config.toml of the running node.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Make a drained validator vote and serve clients again.
+    /// Return a drained node to service.
     #[arg(long)]
     undo: bool,
 }

@@ -44,7 +44,7 @@ enum Command {
     Devnet(devnet::DevnetArguments),
     /// Run one validator or follower until SIGINT or SIGTERM.
     Node(node::NodeArguments),
-    /// Take a running validator out of voting, and succeed once the chain has shown that it may be stopped.
+    /// Take a running validator or follower out of service, and succeed once it may be stopped.
     Drain(drain::DrainArguments),
     /// Generate one validator's keys and its public roster entry.
     Keygen(setup::KeygenArguments),
@@ -54,7 +54,7 @@ enum Command {
     Genesis(setup::GenesisArguments),
     /// Write a follower's configuration, or a validator's with its first vote log, once.
     Init(setup::InitArguments),
-    /// Change a validator's address in this validator's genesis.
+    /// Change the address at which this node reaches a validator.
     SetAddress(setup::SetAddressArguments),
     /// Give a stopped node the recent blocks and a snapshot of the application, without the history before them.
     SyncState(sync_state::SyncStateArguments),

@@ -50,7 +50,7 @@ pub struct ChainArguments {
     /// files in byte order.
     #[arg(long, required = true, num_args = 1.., value_name = "FILE")]
     pub roster: Vec<PathBuf>,
-    /// The Unix time of slot 0 [default: now].
+    /// The Unix time of slot 0 [default: now, or for `dkg` the end of the ceremony].
     #[arg(long, value_name = "MS")]
     genesis_time_ms: Option<u64>,
     /// The time between slots.
@@ -109,7 +109,7 @@ pub struct InitArguments {
     /// The node's directory, with any keys from `keygen`. It receives config.toml, genesis.json and any share.key.
     #[arg(long, default_value = ".")]
     pub dir: PathBuf,
-    /// The dealer's genesis.json.
+    /// The chain's genesis.json, from the dealer or from another operator.
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// This validator's share from the dealer.
