@@ -341,6 +341,9 @@ impl Ledger {
         chain.validator_index = validator_index;
         chain.epoch_starts.retain(|start| start.info.epoch > stored_epoch);
         chain.epoch_info = start.info.clone();
+        // The health is that of the previous set until the next `set_health`, and shows no vote in this one.
+        chain.health.down_validators = ValidatorIndex::iter_all(start.info.members.len()).collect();
+        chain.health.quorum_margin = chain.health.quorum_margin.min(0);
         self.clock.set_max_delay_ms(start.info.parameters.max_delay_ms);
         chain.epoch_starts.push(start);
         drop(chain);

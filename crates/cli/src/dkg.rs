@@ -117,7 +117,8 @@ fn describe_operator(setup: &SetupChain, index: usize) -> String {
 /// Returns once the result is stored, and the other operators have it too or have had their time.
 async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::Result<EpochStart> {
     let endpoints = Endpoints::for_local_node(setup.config.api.address)?;
-    let (mut is_approved, mut progress, mut exit_at) = (false, String::new(), None::<Instant>);
+    let (mut is_approved, mut progress) = (false, String::new());
+    let (mut ended_at, mut completed_at) = (None::<Instant>, None::<Instant>);
     // The operators that are down and have not attested. They cannot complete the ceremony.
     let mut absent_indices = Vec::new();
     // The operators that have not been seen to vote with the new keys.
@@ -154,9 +155,12 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
                 awaited_indices.iter().copied().filter(|index| !absent_indices.contains(index)),
             );
             let is_complete = missing_indices.is_empty() || (had_quorum && status.quorum_margin < Some(0));
-            let latest = Instant::now() + if is_complete { min_serving_time } else { MAX_SERVING_TIME };
+            // The others do not count this operator while it is down, as with a slow disk, and would wait for it in vain.
+            let is_unseen = status.quorum_margin >= Some(0) && status.down_validators.contains(&status.index);
+            completed_at = completed_at.or(is_complete.then(Instant::now)).filter(|_| !is_unseen);
             quorum_at.take_if(|_| status.state == State::Ready);
-            if *exit_at.insert(exit_at.unwrap_or(latest).min(latest)) <= Instant::now()
+            if completed_at.is_some_and(|time| time.elapsed() >= min_serving_time)
+                || ended_at.get_or_insert_with(Instant::now).elapsed() >= MAX_SERVING_TIME
                 || quorum_at.get_or_insert_with(Instant::now).elapsed() >= NO_QUORUM_SERVING_TIME
             {
                 if !is_complete {

@@ -255,6 +255,17 @@ async fn a_promoted_follower_has_no_vote_log_until_the_validator_reports_one() {
 }
 
 #[tokio::test]
+async fn the_status_of_a_new_epoch_counts_no_vote_of_the_previous_one() {
+    let mut validator = Validator::start();
+    let health = Health { quorum_margin: 1, ..build_health(None) };
+    validator.ledger.set_health(&health, SteadyInstant::now() + Duration::from_secs(600));
+    validator.enter_next_epoch();
+    let status = validator.ledger.get_status();
+    assert_eq!((status.epoch, status.down_validators), (1, Vec::from_iter(0..7)));
+    assert!(status.quorum_margin <= Some(0));
+}
+
+#[tokio::test]
 async fn the_status_has_no_vote_log_and_no_quorum_before_the_protocol_thread_has_run() {
     let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
     let (_writer, reader, _) =
