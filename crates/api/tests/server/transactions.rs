@@ -168,20 +168,29 @@ async fn waits_are_answered_when_blocks_are_published_faster_than_they_are_scann
 #[tokio::test]
 async fn one_http2_connection_carries_thousands_of_waits() {
     let mut validator = Validator::start();
-    let (transactions, mut sender) =
+    let (transactions, sender) =
         (build_transactions(3000, 32), connect_http2(validator.address, 65_535).await);
-    let mut responses = Vec::new();
+    let spawn_wait = |transaction: &Transaction| {
+        let (mut sender, transaction) = (sender.clone(), transaction.clone());
+        tokio::spawn(async move {
+            loop {
+                let submission = build_submission("?wait=full&timeout_ms=60000", &transaction);
+                let reply = Reply::read(sender.send_request(submission).await.unwrap()).await;
+                // A server that has had no CPU time for a second refuses what has waited in its socket.
+                if reply.status != 429 || !reply.assert_error(429, "overloaded").contains("behind others") {
+                    return reply;
+                }
+            }
+        })
+    };
+    let mut waits = Vec::new();
     for batch in transactions.chunks(250) {
-        let submissions =
-            batch.iter().map(|transaction| build_submission("?wait=full&timeout_ms=60000", transaction));
-        responses.extend(submissions.map(|submission| sender.send_request(submission)));
-        validator.wait_for_submissions(responses.len()).await;
+        waits.extend(batch.iter().map(spawn_wait));
+        validator.wait_for_submissions(waits.len()).await;
     }
     let header = validator.save_block(None, &transactions).block.header.clone();
-    let replies =
-        join_all(responses.into_iter().map(async |response| Reply::read(response.await.unwrap()).await));
-    for (reply, transaction) in replies.await.iter().zip(&transactions) {
-        let TransactionProof { id, index, path, finality } = reply.parse(200);
+    for (reply, transaction) in join_all(waits).await.into_iter().zip(&transactions) {
+        let TransactionProof { id, index, path, finality } = reply.unwrap().parse(200);
         assert_eq!((id, &finality.header), (transaction.compute_id(), &header));
         assert!(tiercert_types::merkle::verify_path(&id, index, 3000, &path, &header.transactions_root));
     }

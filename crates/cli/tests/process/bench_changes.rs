@@ -97,7 +97,7 @@ fn every_ledger_transfer_gets_a_proof_of_success_through_a_follower() {
     let summary = read_summary(&workspace, "out");
     let (transactions, executions) = (&summary.transactions, summary.executions.unwrap());
     assert!(transactions.scheduled > 20);
-    assert_eq!((executions.succeeded, executions.failed), (transactions.scheduled, 0));
+    assert_eq!((executions.succeeded, executions.failed), (transactions.scheduled, 0), "{transactions:?}");
     assert!(executions.latency_ms.p50 > transactions.latency_ms.p50);
 
     fs::write(workspace.get_path("app.json"), r#"{"chain_id": "x", "app_state": {"accounts": []}}"#).unwrap();

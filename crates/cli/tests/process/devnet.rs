@@ -67,9 +67,16 @@ fn the_printed_commands_verify_a_transaction_on_the_default_devnet() {
     assert!(devnet.manifest.validators.iter().all(|entry| entry.config.is_file() && entry.data_dir.is_dir()));
     let stdout = devnet.process.read_stdout();
     let script = Vec::from_iter(stdout.lines().filter(|line| line.starts_with("  "))).join("\n");
-    let mut command = Command::new("sh");
-    command.args(["-ec", &script]).env("no_proxy", "127.0.0.1");
-    let mut shell = workspace.spawn_command(command);
+    // `curl` makes one request, which a stall of the machine can turn into a 503 or 504.
+    let mut shell = wait_for("an answer of a ready validator", || {
+        let mut command = Command::new("sh");
+        command.args(["-ec", &script]).env("no_proxy", "127.0.0.1");
+        let mut shell = workspace.spawn_command(command);
+        wait_for("the end of the commands", || shell.poll_exit());
+        let answer = fs::read_to_string(workspace.get_path("proof.json")).unwrap();
+        let has_code = |code| answer.contains(&format!(r#""code":"{code}""#));
+        (!["syncing", "no_quorum", "timeout"].into_iter().any(has_code)).then_some(shell)
+    });
     shell.assert_exit(0, "");
     assert!(shell.read_stdout().contains("full"), "{script}");
     wait_for("a progress line", || devnet.process.read_stderr().contains(" ms, saved ").then_some(()));

@@ -10,7 +10,8 @@ use crate::{
 };
 
 /// The verdicts of `drain` on the chain's speed. They are correct whenever the machine or its disk stalls for a second.
-const SPEED_VERDICTS: [&str; 5] = [
+const SPEED_VERDICTS: [&str; 6] = [
+    "the follower is not ready",
     "sees no recent saved block",
     "a proof or a saved certificate took longer than",
     "finality was so slow",

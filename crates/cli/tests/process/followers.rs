@@ -8,6 +8,7 @@ use tiercert_devnet::PortRange;
 use tiercert_types::{Level, Role, State};
 
 use crate::{
+    drain::run_undisturbed_trial,
     probes::fetch_metric,
     support::{
         ClusterSlot, Process, TestCluster, Workspace, assert_retained, create_transaction,
@@ -56,7 +57,9 @@ fn follower_of_a_follower_serves_clients_fails_over_and_refuses_without_a_quorum
     let status = wait_for_status(api_url, |status| status.state == State::Ready);
     assert_eq!((status.role, status.voting, status.quorum_margin), (Role::Follower, false, None));
     assert!(cluster.workspace.run(&format!("status --endpoint {api_url}")).contains("  follower  "));
-    assert!(cluster.workspace.run("drain --config second/config.toml").contains("is a follower"));
+    let mut drain = run_undisturbed_trial(|| cluster.workspace.spawn("drain --config second/config.toml"));
+    drain.assert_exit(0, "");
+    assert!(drain.read_stdout().contains("is a follower"));
     cluster.workspace.run("drain --config second/config.toml --undo");
 
     cluster.processes.pause(&[0]);

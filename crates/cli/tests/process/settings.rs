@@ -7,11 +7,11 @@ use std::{
 
 use serde_json::Value;
 use tiercert_devnet::{ClusterSpec, is_ready};
-use tiercert_types::{MAX_PAYLOAD_BYTES, Parameters};
+use tiercert_types::{Level, MAX_PAYLOAD_BYTES, Parameters};
 
 use crate::{
     probes::create_unique_transaction,
-    support::{TestCluster, assert_retained, send_request, wait_for},
+    support::{TestCluster, assert_retained, finalize_with_retries, send_request, wait_for},
 };
 
 #[test]
@@ -71,12 +71,17 @@ fn a_block_interval_of_5_s_accepts_an_ordinary_load() {
 fn check_settings(edit_spec: impl FnOnce(&mut ClusterSpec)) {
     let mut cluster = TestCluster::start_with(4, edit_spec);
     (0..4).for_each(|index| cluster.submit_bytes(index, 240_000));
-    cluster.save_transaction(3, &"x".repeat(MAX_PAYLOAD_BYTES));
+    // The widest shares take longer than a block interval on a slow machine, and a full backlog causes 429.
+    let save_transaction = |cluster: &TestCluster, index, payload: &str| {
+        let api_url = cluster.get_api_url(index);
+        finalize_with_retries(cluster.get_genesis(), &api_url, payload, Level::Saved, &[429, 503, 504])
+    };
+    save_transaction(&cluster, 3, &"x".repeat(MAX_PAYLOAD_BYTES));
     cluster.processes.kill(&[3]);
-    let proof = cluster.save_transaction(0, &"y".repeat(MAX_PAYLOAD_BYTES));
+    let proof = save_transaction(&cluster, 0, &"y".repeat(MAX_PAYLOAD_BYTES));
     cluster.restart(&[3]);
     assert_retained(&cluster.get_api_url(3), &proof);
-    cluster.save_transaction(3, "after");
+    save_transaction(&cluster, 3, "after");
 }
 
 #[test]

@@ -289,10 +289,22 @@ pub fn finalize_transaction(
     payload: &str,
     level: Level,
 ) -> TransactionProof {
+    finalize_with_retries(genesis, api_url, payload, level, &[503, 504])
+}
+
+/// As [`finalize_transaction`], but submits again after each of `retried_codes`.
+#[track_caller]
+pub fn finalize_with_retries(
+    genesis: &Genesis,
+    api_url: &str,
+    payload: &str,
+    level: Level,
+    retried_codes: &[u16],
+) -> TransactionProof {
     wait_for_status(api_url, |status| status.state == State::Ready);
     let (url, transaction) = (format!("{api_url}/v1/transactions?wait={level}"), create_transaction(payload));
     let (code, body) = wait_for("a proof", || {
-        Some(send_request(&url, Some(&transaction))).filter(|(code, _)| !matches!(code, 503 | 504))
+        Some(send_request(&url, Some(&transaction))).filter(|(code, _)| !retried_codes.contains(code))
     });
     assert_eq!(code, 200, "{body}");
     let proof: TransactionProof = serde_json::from_value(body).unwrap();

@@ -4,7 +4,10 @@ use rustix::process::Signal;
 use tiercert_types::{Role, ValidatorIndex};
 
 use super::chain::Chain;
-use crate::support::{EXECUTABLE, wait_for};
+use crate::{
+    drain::run_undisturbed_trial,
+    support::{EXECUTABLE, wait_for},
+};
 
 #[test]
 fn replacing_approval_succeeds_only_once_it_is_final() {
@@ -58,7 +61,7 @@ fn joiner_drains_only_before_its_attestation_and_then_does_not_attest() {
     chain.wait_for_change(5, |later| later.height > status.height + 15);
     chain.wait_for_missing_attestations(1);
     chain.workspace.spawn("drain --config node-4/config.toml").assert_exit(1, "this follower's attestation");
-    chain.workspace.run("drain --config node-5/config.toml");
+    run_undisturbed_trial(|| chain.workspace.spawn("drain --config node-5/config.toml")).assert_exit(0, "");
 
     // A restarted joiner whose replay fails cannot know of its attestation.
     chain.kill_nodes(&[4]);
@@ -79,7 +82,7 @@ fn drain_counts_a_frozen_joiner_as_absent() {
     let mut chain = Chain::start();
     chain.start_joiners(&[4, 5, 6]);
     chain.wait_until_ready(6, Role::Follower);
-    chain.workspace.run("drain --config node-6/config.toml");
+    run_undisturbed_trial(|| chain.workspace.spawn("drain --config node-6/config.toml")).assert_exit(0, "");
     chain.approve_change(&[0, 4, 5, 6], "");
     chain.wait_for_missing_attestations(1);
     chain.send_signal(4, Signal::STOP);

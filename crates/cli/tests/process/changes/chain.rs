@@ -1,7 +1,7 @@
 //! A chain whose nodes are set up with the operators' commands. Node `N` has the directory `node-N` in every epoch.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::PathBuf,
     process::Command,
@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::Value;
 use tiercert_devnet::PortRange;
 use tiercert_dkg::{CeremonyStatus, Step};
-use tiercert_types::{Role, State, Status};
+use tiercert_types::{Hash, Role, State, Status, Transaction};
 
 use crate::support::{
     ClusterSlot, Process, Workspace, create_transaction, fetch_json, send_request, wait_for, wait_for_status,
@@ -31,6 +31,16 @@ pub struct Chain {
     pub workspace: Workspace,
     ports: PortRange,
     _slot: ClusterSlot,
+}
+
+pub struct Submissions {
+    pub accepted_ids: BTreeSet<Hash>,
+    /// After a 504, a transaction may or may not become final.
+    unknown_ids: BTreeSet<Hash>,
+}
+
+fn compute_id(transaction: &Value) -> Hash {
+    serde_json::from_value::<Transaction>(transaction.clone()).unwrap().compute_id()
 }
 
 pub fn format_roster(nodes: &[usize]) -> String {
@@ -258,8 +268,8 @@ impl Chain {
         self.wait_for_members();
     }
 
-    /// Returns the ids of the transactions that the `urls` accepted without a wait, while `action` ran.
-    pub fn submit_during(urls: &[String], action: impl FnOnce()) -> Vec<Value> {
+    /// Submits to the `urls` without a wait, while `action` runs.
+    pub fn submit_during(urls: &[String], action: impl FnOnce()) -> Submissions {
         struct StopGuard<'a>(&'a AtomicBool);
         impl Drop for StopGuard<'_> {
             fn drop(&mut self) {
@@ -268,39 +278,45 @@ impl Chain {
         }
         let is_stopped = AtomicBool::new(false);
         let submit_repeatedly = |url: &String| {
-            let responses = (0..).take_while(|_| !is_stopped.load(Relaxed)).map(|number| {
+            Vec::from_iter((0..).take_while(|_| !is_stopped.load(Relaxed)).map(|number| {
                 thread::sleep(Duration::from_millis(10));
-                send_request(
-                    &format!("{url}/v1/transactions"),
-                    Some(&create_transaction(&format!("{url} {number}"))),
-                )
-            });
-            Vec::from_iter(responses.filter(|(code, _)| *code == 202).map(|(_, body)| body["id"].clone()))
+                let transaction = create_transaction(&format!("{url} {number}"));
+                let code = send_request(&format!("{url}/v1/transactions"), Some(&transaction)).0;
+                (code, compute_id(&transaction))
+            }))
         };
-        thread::scope(|scope| {
+        let answers: Vec<_> = thread::scope(|scope| {
             let senders = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| submit_repeatedly(url))));
             let guard = StopGuard(&is_stopped);
             action();
             drop(guard);
             senders.into_iter().flat_map(|sender| sender.join().unwrap()).collect()
-        })
+        });
+        let [accepted_ids, unknown_ids] = [202, 504].map(|expected| {
+            answers.iter().filter(|(code, _)| *code == expected).map(|(_, id)| *id).collect()
+        });
+        Submissions { accepted_ids, unknown_ids }
     }
 
-    /// Waits until `node` has each of `ids` in a block, and checks that its blocks have no further transaction.
+    /// Waits until `node` has each accepted transaction in a block, and checks that its blocks have none twice, and no
+    /// refused one.
     #[track_caller]
-    pub fn assert_included_once(&self, node: usize, ids: &[Value]) {
-        let (url, mut height, mut transaction_count) = (self.get_url(node), 0, 0);
+    pub fn assert_included_once(&self, node: usize, submissions: &Submissions) {
+        let Submissions { accepted_ids, unknown_ids } = submissions;
+        let (url, mut height, mut included_ids) = (self.get_url(node), 0, BTreeSet::new());
         wait_for("the inclusion of all accepted transactions", || {
             while height < wait_for_status(&url, |_| true).full_height {
                 height += 1;
-                transaction_count +=
-                    fetch_json(&format!("{url}/v1/blocks/{height}"))["transactions"].as_array()?.len();
+                let block = fetch_json(&format!("{url}/v1/blocks/{height}"));
+                for id in block["transactions"].as_array()?.iter().map(compute_id) {
+                    assert!(accepted_ids.contains(&id) || unknown_ids.contains(&id), "{id} was refused");
+                    assert!(included_ids.insert(id), "{id} is included twice");
+                }
             }
-            (transaction_count >= ids.len()).then_some(())
+            included_ids.is_superset(accepted_ids).then_some(())
         });
-        assert_eq!(transaction_count, ids.len());
-        for id in ids {
-            fetch_json(&format!("{url}/v1/transactions/{}", id.as_str().unwrap()));
+        for id in accepted_ids {
+            fetch_json(&format!("{url}/v1/transactions/{id}"));
         }
     }
 }

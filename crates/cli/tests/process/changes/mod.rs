@@ -43,12 +43,12 @@ fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys
     let mut chain = Chain::start();
     chain.start_joiners(&[4, 5, 6, 7]);
     chain.kill_nodes(&[3]);
-    let ids = Chain::submit_during(&[0, 1, 2].map(|node| chain.get_url(node)), || {
+    let submissions = Chain::submit_during(&[0, 1, 2].map(|node| chain.get_url(node)), || {
         chain.change_members(&[4, 5, 6, 7], "");
         (0..3).for_each(|node| wait_for_erasure(&chain, node));
     });
     assert!((0..3).any(|node| !chain.read_log(node).contains("pending_transactions=0")));
-    chain.assert_included_once(4, &ids);
+    chain.assert_included_once(4, &submissions);
 
     // Of the nodes that validator 3 knows, only a leaver runs, which has restarted without its vote key.
     chain.kill_nodes(&[0, 1, 2]);
@@ -313,7 +313,9 @@ fn joiner_with_an_empty_disk_and_stopped_upstreams_learns_the_chain_from_its_pee
     // Validator 7 is in no epoch before this one, and no member of the genesis remains.
     chain.change_members(&[7, 4, 5, 6], "");
     chain.wait_until_ready(3, Role::Follower);
-    assert!(chain.workspace.run("drain --config node-3/config.toml").contains("may be stopped"));
+    let mut drain = run_undisturbed_trial(|| chain.workspace.spawn("drain --config node-3/config.toml"));
+    drain.assert_exit(0, "");
+    assert!(drain.read_stdout().contains("may be stopped"));
     assert!(!chain.read_log(4).contains("down_validators=[0, 2, 3]"), "{}", chain.read_log(4));
     chain.kill_nodes(&[0, 1, 2, 3, 7]);
     chain.run_program("rm -r node-7/data");

@@ -47,7 +47,7 @@ fn drain_that_outlasts_the_epoch_of_a_leaver_waits_for_its_transactions() {
     chain.change_members(&[0, 1, 2, 3, 4], "");
     let url = chain.get_url(4);
     let mut saved_height = 0;
-    let ids = Chain::submit_during(std::slice::from_ref(&url), || {
+    let submissions = Chain::submit_during(std::slice::from_ref(&url), || {
         let mut command = chain.workspace.spawn("drain --config node-4/config.toml");
         chain.approve_change(&[0, 1, 2, 3], "");
         // On a busy machine, the trial may fail before the handover.
@@ -56,8 +56,8 @@ fn drain_that_outlasts_the_epoch_of_a_leaver_waits_for_its_transactions() {
         }
         saved_height = wait_for_status(&url, |_| true).saved_height;
     });
-    for id in ids {
-        let proof = fetch_json(&format!("{url}/v1/transactions/{}", id.as_str().unwrap()));
+    for id in submissions.accepted_ids {
+        let proof = fetch_json(&format!("{url}/v1/transactions/{id}"));
         assert!(proof["finality"]["header"]["height"].as_u64().unwrap() <= saved_height);
     }
     let status = wait_for_status(&url, |status| status.role == Role::Follower && status.drain.is_some());
