@@ -3,28 +3,28 @@
 // All waiting requests meet a new epoch at once, so they share one download for each endpoint. They share none between
 // endpoints, because a faulty one could claim an epoch and then stall everybody.
 //
-// A distant epoch takes one request while the group key is unchanged. Otherwise a search finds each handover that has
-// replaced that key.
+// A distant epoch takes one round trip while the group key is unchanged, together with the first eight. Otherwise a search
+// finds each handover that has replaced that key.
 
 import { rejectOnAbort, yieldToEventLoop } from "./attempt.js";
 import { check, encodeInteger } from "./encoding.js";
 import { type Endpoint, MAX_RESPONSE_BYTES } from "./http.js";
 import type { EpochProof, Finality, Genesis, Level } from "./types.js";
-import { UnknownEpochError, type Verifier } from "./verifier.js";
+import { LAST_SEQUENTIAL_EPOCH, UnknownEpochError, type Verifier } from "./verifier.js";
 
 /** The proof of an epoch with 4,000 validators has 790 KB. */
 const MAX_EPOCH_PROOF_BYTES = 1 << 20;
 /** Each validator of a genesis has about 600 bytes of JSON, and 200 for each share key. */
 const MAX_VALIDATOR_BYTES = 2048;
 const MAX_SHARE_KEY_BYTES = 256;
-/** The most epochs that are requested at once. */
+/** The most epochs that one level of the search requests. */
 const MAX_REQUEST_COUNT = 8;
 
 type PendingEpoch = { epoch: number; proof?: EpochProof | undefined };
 
 /** Returns up to `MAX_REQUEST_COUNT` evenly spaced epochs above `knownEpoch`, ascending. The last is `lastEpoch`. */
 function selectEpochs(knownEpoch: number, lastEpoch: number): number[] {
-  const length = Math.min(lastEpoch - knownEpoch, MAX_REQUEST_COUNT);
+  const length = Math.min(Math.max(lastEpoch - knownEpoch, 0), MAX_REQUEST_COUNT);
   const step = Math.floor((lastEpoch - knownEpoch) / length);
   return Array.from({ length }, (_, index) => lastEpoch - (length - 1 - index) * step);
 }
@@ -81,13 +81,18 @@ export class EpochLoader {
     const { verifier } = this;
     const prefetchUpTo = (epoch: number) =>
       this.#prefetchEpochs(endpoint, selectEpochs(verifier.findKnownEpoch(epoch), epoch));
-    const distance = lastEpoch - verifier.findKnownEpoch(lastEpoch);
+    const knownEpoch = verifier.findKnownEpoch(lastEpoch);
+    const firstEpochs =
+      lastEpoch - knownEpoch <= MAX_REQUEST_COUNT
+        ? selectEpochs(knownEpoch, lastEpoch)
+        : [...selectEpochs(knownEpoch, LAST_SEQUENTIAL_EPOCH), lastEpoch];
     // The lowest epoch is on top.
     const stack: PendingEpoch[] =
-      distance > 1 && distance <= MAX_REQUEST_COUNT ? await prefetchUpTo(lastEpoch) : [{ epoch: lastEpoch }];
+      firstEpochs.length > 1 ? await this.#prefetchEpochs(endpoint, firstEpochs) : [{ epoch: lastEpoch }];
     for (let next = stack.pop(); next; next = stack.pop()) {
       const { epoch } = next;
-      if (verifier.hasEpoch(epoch)) continue;
+      // The search of another endpoint may have passed it.
+      if (epoch <= verifier.findKnownEpoch(lastEpoch)) continue;
       const proof = next.proof ?? (await this.#fetchEpoch(endpoint, epoch));
       const needsVoteKeys = verifier.hasEpoch(epoch - 1) && verifier.requiresPreviousEpoch(epoch);
       await (needsVoteKeys ? verifier.loadKeys(epoch - 1) : yieldToEventLoop());

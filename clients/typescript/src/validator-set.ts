@@ -6,8 +6,22 @@ import { check, decodeHex } from "./encoding.js";
 import { decodeKey, decodeTrustedKey, type PublicKey } from "./pairing.js";
 
 const MAX_BLOCKING_MS = 100;
+/** Two sets of 4,000 validators. */
+const MAX_CACHED_KEY_COUNT = 8000;
 
 const { G2 } = bls12_381;
+
+/** Decoding is most of the cost of a handover, and consecutive epochs share most of their vote keys. */
+export class VoteKeyCache {
+  readonly #keys = new Map<string, PublicKey>();
+
+  decodeKey(name: string, text: string): PublicKey {
+    const key = this.#keys.get(text) ?? decodeTrustedKey(name, text);
+    if (this.#keys.size === MAX_CACHED_KEY_COUNT) this.#keys.clear();
+    this.#keys.set(text, key);
+    return key;
+  }
+}
 
 /** Vote keys are decoded on first use. */
 export class ValidatorSet {
@@ -19,7 +33,11 @@ export class ValidatorSet {
   readonly #prefixSums: PublicKey[] = [G2.Point.ZERO];
   #keyLoading: Promise<void> | undefined;
 
-  constructor(groupKey: string, voteKeys: string[]) {
+  constructor(
+    groupKey: string,
+    voteKeys: string[],
+    private readonly cache: VoteKeyCache,
+  ) {
     const distinctKeys = new Set(voteKeys.map((key) => decodeHex("vote_key", key, 96).join()));
     check(distinctKeys.size === voteKeys.length, "two validators have the same vote_key");
     this.groupKey = decodeKey("group_key", groupKey);
@@ -46,7 +64,7 @@ export class ValidatorSet {
 
   #getPrefixSum(keyCount: number): PublicKey {
     for (let index = this.#prefixSums.length - 1; index < keyCount; index++) {
-      const key = decodeTrustedKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
+      const key = this.cache.decodeKey(`validators[${index}].vote_key`, this.#encodedKeys[index] ?? "");
       this.#prefixSums.push(key.add(this.#getPrefixSum(index)));
     }
     return this.#prefixSums[keyCount] as PublicKey;

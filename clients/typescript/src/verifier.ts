@@ -31,17 +31,17 @@ import type {
   Transaction,
   TransactionProof,
 } from "./types.js";
-import { ValidatorSet } from "./validator-set.js";
+import { ValidatorSet, VoteKeyCache } from "./validator-set.js";
 
 export const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const GROUP_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 /** Bounds the memory of decoded keys. One finality object needs those of two epochs at most. */
 const MAX_DECODED_EPOCH_COUNT = 8;
 /**
- * The handovers up to this epoch are always verified in sequence, so that release 0.5.0 accepts the proofs that are
- * exported from a chain with few changes.
+ * The handovers up to this epoch are verified in sequence before any later one, so no endpoint can hide a new group key
+ * among them.
  */
-const LAST_SEQUENTIAL_EPOCH = 8;
+export const LAST_SEQUENTIAL_EPOCH = 8;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
 const { shortSignatures } = bls12_381;
@@ -179,12 +179,13 @@ export class Verifier extends GroupVerifier {
   #maySkipHandovers = true;
   /** By epoch. The least recently used comes first. */
   readonly #decodedSets = new Map<number, ValidatorSet>();
+  readonly #voteKeyCache = new VoteKeyCache();
 
   /** Throws if `genesis` is malformed, does not match its `chain_id`, or lacks an input of that digest. */
   constructor(genesis: Genesis | TrustedKeys) {
     super(genesis.group_key, genesis.chain_id);
     if (genesis instanceof TrustedKeys) {
-      this.#genesisSet = new ValidatorSet(genesis.group_key, genesis.voteKeys);
+      this.#genesisSet = new ValidatorSet(genesis.group_key, genesis.voteKeys, this.#voteKeyCache);
       this.genesisCoverage = "complete";
       return;
     }
@@ -195,7 +196,7 @@ export class Verifier extends GroupVerifier {
       "validators must not be empty, and must be in index order",
     );
     const voteKeys = listVoteKeys(genesis);
-    this.#genesisSet = new ValidatorSet(group_key, voteKeys);
+    this.#genesisSet = new ValidatorSet(group_key, voteKeys, this.#voteKeyCache);
     const expected = this.#genesisSet.threshold;
     check(threshold === expected, `threshold is ${threshold}, expected ${expected}`);
     this.genesisCoverage = checkChainId(genesis);
@@ -241,15 +242,26 @@ export class Verifier extends GroupVerifier {
 
   /**
    * Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret. It is
-   * not the default, because a first proof then needs every epoch. Call it first if a dealer may have kept that secret.
+   * not the default, because a first proof then needs every epoch. Call it first if epoch 8 still has the group key of a
+   * dealer that may have kept the secret.
    */
   requireEveryHandover(): void {
     this.#maySkipHandovers = false;
   }
 
-  /** Whether the handover to `epoch` is verified with the vote keys of the previous one. */
+  /**
+   * Whether the handover to `epoch` is verified with the vote keys of the previous one.
+   *
+   * Invariant: the genesis's group key, whose secret a dealer may know, authenticates a handover alone only if the first
+   * eight, verified in sequence, have kept it, and no known one has replaced it.
+   */
   requiresPreviousEpoch(epoch: number): boolean {
-    return !this.#maySkipHandovers || epoch <= LAST_SEQUENTIAL_EPOCH;
+    const proof = this.#findProof(epoch - 1);
+    if (!this.#maySkipHandovers || !proof || proof.epoch < LAST_SEQUENTIAL_EPOCH) return true;
+    // The proof of a known epoch is only compared.
+    if (this.hasEpoch(epoch)) return false;
+    const genesisKey = this.#genesisSet.groupKey.toHex();
+    return proof.group_key === genesisKey && this.#epochProofs.at(-1)?.group_key !== genesisKey;
   }
 
   get latestEpoch(): number {
@@ -297,8 +309,7 @@ export class Verifier extends GroupVerifier {
   /**
    * Verifies the handover to `proof.epoch`, and installs its keys. Adding the same handover again has no effect.
    *
-   * Up to epoch 8, or after `requireEveryHandover`, the previous epoch must be known. Otherwise any earlier one with the
-   * previous epoch's group key suffices.
+   * Unless `requiresPreviousEpoch` holds, any earlier epoch with the previous one's group key suffices.
    */
   addEpoch(proof: EpochProof): void {
     this.checkHeader(proof?.finality);
@@ -346,7 +357,7 @@ export class Verifier extends GroupVerifier {
 
   #loadValidatorSet({ epoch, group_key, vote_keys }: EpochProof): ValidatorSet {
     const sets = this.#decodedSets;
-    const set = sets.get(epoch) ?? new ValidatorSet(group_key, vote_keys);
+    const set = sets.get(epoch) ?? new ValidatorSet(group_key, vote_keys, this.#voteKeyCache);
     sets.delete(epoch);
     if (sets.size === MAX_DECODED_EPOCH_COUNT) sets.delete(sets.keys().next().value as number);
     sets.set(epoch, set);

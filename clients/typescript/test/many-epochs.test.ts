@@ -1,15 +1,19 @@
 // A chain with many changes, whose handovers are signed on demand.
 
 import assert from "node:assert/strict";
+import type { RequestListener } from "node:http";
 import { test } from "node:test";
-import { Verifier } from "../src/index.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { VerificationError, Verifier } from "../src/index.js";
+import { startBridge } from "./support/bridge.js";
 import { startEndpoints } from "./support/endpoints.js";
 import { LongChain } from "./support/long-chain.js";
 
 test("a first proof skips the handovers that keep the group key", async (context) => {
   for (const [newKeyEpochs, maxRequestCount] of [
-    [[], 1],
-    [[10_000], 1],
+    [[], 9],
+    [[1], 9],
+    [[10_000], 9],
     [[3, 7777], 80],
   ] as const) {
     const chain = new LongChain(10_000, newKeyEpochs);
@@ -40,6 +44,9 @@ test("every handover is downloaded once if each is required", async (context) =>
 test("a skip requires the commitment, the present group key and a height of its range", () => {
   const [chain, stale] = [new LongChain(30, [20]), new LongChain(30, [])];
   const [verifier, proof] = [new Verifier(chain.genesis), chain.buildProof(20)];
+  for (let epoch = 1; epoch <= 8; epoch++) verifier.addEpoch(chain.buildProof(epoch));
+  verifier.addEpoch(chain.buildProof(15));
+  verifier.addEpoch(chain.buildProof(10));
   assert.throws(
     () => verifier.addEpoch({ ...proof, vote_keys: proof.vote_keys.slice(1) }),
     /does not commit/,
@@ -48,9 +55,48 @@ test("a skip requires the commitment, the present group key and a height of its 
   assert.throws(() => verifier.addEpoch(stale.buildProof(30)), /epoch 29 are unknown/);
   assert.throws(() => verifier.addEpoch(stale.buildProof(21)), /full.signature is invalid/);
   assert.throws(() => verifier.addEpoch(chain.buildProof(26, 1)), /height 1 is outside epoch 25/);
-  verifier.addEpoch(chain.buildProof(10));
   assert.deepEqual(
     verifier.getEpochProofs().map(({ epoch }) => epoch),
-    [10, 20],
+    [1, 2, 3, 4, 5, 6, 7, 8, 10, 15, 20],
   );
+});
+
+test("a dealer cannot hide a new group key among the first eight handovers, nor forge one of those", async (context) => {
+  for (const [newKeyEpochs, lastGenuineEpoch] of [
+    [[1], 0],
+    [[1], 1],
+    [[8], 7],
+    [[8], 8],
+    [[], 7],
+  ] as const) {
+    const chain = new LongChain(20, newKeyEpochs);
+    chain.lastGenuineEpoch = lastGenuineEpoch;
+    const options = { requestTimeoutMs: 60_000 };
+    const { client } = await startEndpoints(context, [chain.handler], options, chain.genesis);
+    await assert.rejects(client.getLatestFinality(), /signature is invalid/);
+    assert.equal(client.verifier.latestEpoch, lastGenuineEpoch);
+  }
+});
+
+test("a replaced group key of the genesis authenticates no earlier epoch", async (context) => {
+  const chain = new LongChain(20, [20]);
+  const options = { requestTimeoutMs: 60_000 };
+  const { client } = await startEndpoints(context, [chain.handler], options, chain.genesis);
+  await client.getLatestFinality();
+  client.verifier.addEpoch(chain.buildProof(20));
+  chain.lastGenuineEpoch = 8;
+  for (const epoch of [9, 15, 21, 1000])
+    assert.throws(() => client.verifier.addEpoch(chain.buildProof(epoch)), VerificationError);
+});
+
+test("the bridge skips no handover with --require-every-handover", async (context) => {
+  const chain = new LongChain(20, []);
+  const { finality } = chain.buildProof(21, 1);
+  const handler: RequestListener = (request, response) =>
+    request.url?.includes("/stream")
+      ? void response.write(`data: ${JSON.stringify(finality)}\n\n`)
+      : chain.handler(request, response);
+  const bridge = await startBridge(context, chain.genesis, handler, ["--require-every-handover"]);
+  while (!chain.requestedEpochs.includes(19))
+    assert.equal(await Promise.race([bridge.exitCode, sleep(20, "running")]), "running");
 });

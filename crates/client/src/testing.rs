@@ -30,7 +30,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 pub use self::chain::{
     GENESIS_TIME_MS, MockChain, MockEpoch, build_application_chain, build_chain, build_epoch_chain,
-    build_epoch_chain_at, build_long_epoch_chain, build_transaction,
+    build_epoch_chain_at, build_long_epoch_chain, build_transaction, forge_handover,
 };
 use crate::Height;
 

@@ -15,7 +15,7 @@ const USAGE = `usage:
   keygen SECRET_FILE                               print the custodian's public key
   send SECRET_FILE NONCE RECIPIENT AMOUNT  CHAIN   sign and submit a transfer
   run PUBLIC_KEY STATE_DIRECTORY           CHAIN   release transfers into STATE_DIRECTORY/releases.jsonl
-where CHAIN is --genesis FILE --endpoint URL [--endpoint URL]...`;
+where CHAIN is --genesis FILE --endpoint URL [--endpoint URL]... [--require-every-handover]`;
 
 const MAX_GENESIS_BYTES = 64 << 20;
 const MAX_SECRET_BYTES = 1024;
@@ -70,7 +70,11 @@ async function runBridge(client: Client, genesis: Genesis, custodianKey: string,
 
 async function runCommand(): Promise<void> {
   const { values, positionals } = parseArgs({
-    options: { genesis: { type: "string" }, endpoint: { type: "string", multiple: true } },
+    options: {
+      genesis: { type: "string" },
+      endpoint: { type: "string", multiple: true },
+      "require-every-handover": { type: "boolean" },
+    },
     allowPositionals: true,
   });
   const [command, key, ...rest] = positionals;
@@ -84,6 +88,7 @@ async function runCommand(): Promise<void> {
   const client = new Client(genesis, values.endpoint, {
     onFailover: (endpoint, error) => console.error(`leaving ${endpoint}: ${error}`),
   });
+  if (values["require-every-handover"]) client.verifier.requireEveryHandover();
   if (command === "run" && rest[0]) return runBridge(client, genesis, key, rest[0]);
   if (command !== "send" || rest.length !== 3) throw new Error(USAGE);
   const transfer = { nonce: Number(rest[0]), recipient: String(rest[1]), amount: Number(rest[2]) };

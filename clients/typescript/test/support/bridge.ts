@@ -22,13 +22,14 @@ export async function startBridge(
   context: TestContext,
   genesis: Genesis,
   endpoint: RequestListener | string,
+  extraOptions: string[] = [],
 ) {
   const directory = fs.mkdtempSync(join(tmpdir(), "tiercert-bridge-"));
   const [genesisPath, checkpointPath] = [join(directory, "genesis.json"), join(directory, "checkpoint.json")];
   fs.writeFileSync(genesisPath, JSON.stringify(genesis));
   const program = fileURLToPath(new URL("../../examples/bridge/main.js", import.meta.url));
   const url = typeof endpoint === "string" ? endpoint : await startServer(context, endpoint);
-  const options = ["--genesis", genesisPath, "--endpoint", url];
+  const options = ["--genesis", genesisPath, "--endpoint", url, ...extraOptions];
   const bridge = spawn(
     process.execPath,
     [program, "run", bytesToHex(custodian.publicKey), directory, ...options],

@@ -14,6 +14,8 @@ const ZERO_HASH = "00".repeat(32);
 export class LongChain {
   readonly genesis: Genesis;
   readonly requestedEpochs: number[] = [];
+  /** A dealer forges the later epochs, with the group secret of the genesis and vote keys of its own. */
+  lastGenuineEpoch = Infinity;
   readonly #chain: MockChain;
 
   /** The group secret increases by 1 at each of `newKeyEpochs`. */
@@ -27,15 +29,20 @@ export class LongChain {
   }
 
   #getGroupSecret(epoch: number): bigint {
+    if (epoch > this.lastGenuineEpoch) return 1n;
     return BigInt(1 + this.newKeyEpochs.filter((other) => other <= epoch).length);
   }
 
   /** `height` is that of the previous epoch's last block. */
   buildProof(epoch: number, height = epoch): EpochProof {
+    const isForged = epoch > this.lastGenuineEpoch;
+    const voteKeyFactor = isForged ? 1000n : 1n;
     const proof = {
       epoch,
       group_key: bls12_381.G2.Point.BASE.multiplyUnsafe(this.#getGroupSecret(epoch)).toHex(),
-      vote_keys: this.genesis.validators.map(({ vote_key }) => vote_key),
+      vote_keys: this.genesis.validators.map(({ vote_key }) =>
+        isForged ? bls12_381.G2.Point.fromHex(vote_key).multiplyUnsafe(voteKeyFactor).toHex() : vote_key,
+      ),
       validator_data_hash: ZERO_HASH,
       handover: { kind: "regular", protocol_hash: ZERO_HASH, execution_hashes: [] as string[] },
     } as EpochProof;
@@ -46,7 +53,12 @@ export class LongChain {
       execution_hashes: [],
     });
     const header = { ...(this.#chain.blocks[0]?.header as Header), epoch: epoch - 1, height, metadata_hash };
-    return { ...proof, finality: this.#chain.certifyHeader(header, this.#getGroupSecret(epoch - 1)) };
+    const finality = this.#chain.certifyHeader(header, isForged ? 1n : this.#getGroupSecret(epoch - 1));
+    if (isForged) {
+      const signature = bls12_381.G1.Point.fromHex(finality.preliminary.signature);
+      finality.preliminary.signature = signature.multiplyUnsafe(voteKeyFactor).toHex();
+    }
+    return { ...proof, finality };
   }
 
   readonly handler: RequestListener = (request, response) => {

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use clap::Args;
 use serde::Deserialize;
-use tiercert_client::{Client, Endpoints, Genesis, Options};
+use tiercert_client::{Client, Endpoints, Genesis, Options, Verifier};
 use tiercert_config::{VALIDATOR_COUNTS, read_client_genesis, read_json};
 use tiercert_types::MAX_PAYLOAD_BYTES;
 
@@ -29,6 +29,9 @@ pub struct ConnectionArguments {
     /// genesis.json beside it is the default for --genesis.
     #[arg(long, value_name = "PATH")]
     cluster: Option<PathBuf>,
+    /// Verify the handover of every epoch, and skip none. Use it if epoch 8 still has the group key of a dealer.
+    #[arg(long)]
+    require_every_handover: bool,
 }
 
 impl ConnectionArguments {
@@ -87,7 +90,16 @@ impl ConnectionArguments {
     }
 
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Client::new(self.read_genesis()?, self.read_urls()?, Options::default()).map_err(BadInput::wrap)
+        let client = Client::new(self.read_genesis()?, self.read_urls()?, Options::default())
+            .map_err(BadInput::wrap)?;
+        self.configure_verifier(client.get_verifier());
+        Ok(client)
+    }
+
+    pub fn configure_verifier(&self, verifier: &Verifier) {
+        if self.require_every_handover {
+            verifier.require_every_handover();
+        }
     }
 
     /// With `--genesis`, the endpoints must serve its chain.

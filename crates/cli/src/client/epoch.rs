@@ -57,7 +57,8 @@ pub struct ProposeArguments {
     /// Set a parameter, share_width, min_attestations or retain_blocks. It may be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Replace the group key. Every verifier with only the group key must then install the new one.
+    /// Replace the group key. Every verifier with only the group key must then install the new one. To exclude a dealer,
+    /// do it in one of the first eight changes: after a later one, new clients need --require-every-handover.
     #[arg(long)]
     new_group_key: bool,
     /// Deal new shares even if the validators stay the same.

@@ -7,7 +7,7 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_client::{
-    Client, EpochProof, ExecutionProof, Finality, GroupVerifier, Hash, Height, Level, Options, ResultProof,
+    Client, EpochProof, ExecutionProof, Finality, GroupVerifier, Hash, Height, Level, ResultProof,
     SUCCESS_CODE, TransactionProof, VerifiedBlock, Verifier, VerifyError,
 };
 use tiercert_types::{PublicKey, compute_transaction_id};
@@ -36,7 +36,7 @@ pub struct Arguments {
     epochs: Vec<PathBuf>,
     /// Replaces the genesis, with --chain-id. Only the threshold signature is then checked.
     #[arg(long, value_name = "HEX", requires = "chain_id")]
-    #[arg(conflicts_with_all = ["genesis", "epochs", "endpoints", "cluster"])]
+    #[arg(conflicts_with_all = ["genesis", "epochs", "endpoints", "cluster", "require_every_handover"])]
     group_key: Option<PublicKey>,
     /// The chain id that goes with --group-key.
     #[arg(long, value_name = "HEX", requires = "group_key", conflicts_with_all = ["genesis", "cluster"])]
@@ -75,11 +75,12 @@ impl TrustRoot {
             ));
         }
         let connection = &arguments.connection;
-        let genesis = connection.read_genesis()?;
-        Ok(match connection.has_endpoints() {
-            true => Self::Client(Client::new(genesis, connection.read_urls()?, Options::default())?.into()),
-            false => Self::Genesis(Verifier::new(&genesis).context("invalid --genesis")?.into()),
-        })
+        if connection.has_endpoints() {
+            return Ok(Self::Client(connection.create_client()?.into()));
+        }
+        let verifier = Verifier::new(&connection.read_genesis()?).context("invalid --genesis")?;
+        connection.configure_verifier(&verifier);
+        Ok(Self::Genesis(verifier.into()))
     }
 
     /// Installs `proofs`, and then downloads the keys that `finality` still needs for level `least`.
@@ -96,7 +97,11 @@ impl TrustRoot {
         };
         proofs.sort_by_key(|proof| proof.epoch);
         for proof in &proofs {
-            verifier.add_epoch(proof).with_context(|| format!("epoch {}", proof.epoch))?;
+            match verifier.add_epoch(proof) {
+                // The client downloads the handovers that the file has skipped.
+                Err(VerifyError::UnknownEpoch(_)) if matches!(self, Self::Client(_)) => break,
+                result => result.with_context(|| format!("epoch {}", proof.epoch))?,
+            }
         }
         let epoch = finality.get_latest_epoch();
         if let Self::Client(client) = self {

@@ -3,7 +3,9 @@
 use serde_json::json;
 use tiercert_client::{
     Level,
-    testing::{Behavior, build_chain, build_epoch_chain, build_transaction},
+    testing::{
+        Behavior, build_chain, build_epoch_chain, build_long_epoch_chain, build_transaction, forge_handover,
+    },
 };
 
 use crate::{Workspace, format_payload_arguments};
@@ -69,4 +71,26 @@ fn a_command_that_needs_a_pruned_block_fails_with_the_earliest_height() {
             .run_command(&format!("{command} --cluster ."))
             .expect_error(1, "error: pruned: no endpoint has the blocks below height 3");
     }
+}
+
+#[test]
+fn commands_that_require_every_handover_skip_none() {
+    let chain = build_long_epoch_chain(20, &[]);
+    let (workspace, _endpoints) = Workspace::start_cluster(&chain, [Behavior::Honest]);
+    let [skipping, mut complete] =
+        [("", 9), ("--require-every-handover", 20)].map(|(option, epoch_count)| {
+            let command = format!("watch --cluster . --from-height 21 --count 1 --json {option}");
+            let proof = workspace.run_command(&command).parse_lines().remove(0);
+            assert_eq!(proof["epochs"].as_array().unwrap().len(), epoch_count);
+            proof
+        });
+    workspace.verify_proof(&skipping, "").expect_code(0);
+    workspace.verify_proof(&skipping, "--require-every-handover").expect_error(1, "epoch 20");
+    workspace.verify_proof(&skipping, "--require-every-handover --cluster .").expect_code(0);
+    workspace.verify_proof(&complete, "--require-every-handover").expect_code(0);
+
+    complete["epochs"][19] = json!(forge_handover(&chain, 20));
+    let mut forged = json!(forge_handover(&chain, 21).finality);
+    forged["epochs"] = complete["epochs"].take();
+    workspace.verify_proof(&forged, "--require-every-handover").expect_error(1, "epoch 20");
 }

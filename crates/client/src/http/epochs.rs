@@ -3,13 +3,13 @@
 //! All waiting requests meet a new epoch at once, so they share one download for each endpoint. They share none between
 //! endpoints, because a faulty one could claim an epoch and then stall everybody.
 //!
-//! A distant epoch takes one request while the group key is unchanged. Otherwise a search finds each handover that has
-//! replaced that key.
+//! A distant epoch takes one round trip while the group key is unchanged, together with the first eight. Otherwise a search
+//! finds each handover that has replaced that key.
 
 use std::{sync::atomic::AtomicUsize, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use tiercert_crypto::VerifyError;
+use tiercert_crypto::{Verifier, VerifyError};
 use tiercert_types::{Epoch, EpochProof, Finality, Level};
 use tokio::time::sleep;
 
@@ -17,7 +17,7 @@ use super::{Client, Error, Failure, transport::fetch_large_json};
 
 /// The proof of an epoch with 4,000 validators has 790 KB.
 const MAX_EPOCH_PROOF_BYTES: usize = 1 << 20;
-/// The most epochs that are requested at once.
+/// The most epochs that one level of the search requests.
 const MAX_REQUEST_COUNT: u64 = 8;
 
 /// Returns up to [`MAX_REQUEST_COUNT`] evenly spaced epochs above `known_epoch`, ascending. The last is `last_epoch`.
@@ -101,11 +101,16 @@ impl Client {
             2..=MAX_REQUEST_COUNT => {
                 self.prefetch_epochs(index, select_epochs(known_epoch, last_epoch)).await
             }
+            distance if distance > 1 && known_epoch < Verifier::LAST_SEQUENTIAL_EPOCH => {
+                let first_epochs = select_epochs(known_epoch, Verifier::LAST_SEQUENTIAL_EPOCH);
+                self.prefetch_epochs(index, [first_epochs, vec![last_epoch]].concat()).await
+            }
             _ => vec![(last_epoch, None)],
         };
         while let Some((epoch, proof)) = stack.pop() {
             let proof = match proof {
-                _ if verifier.has_epoch(epoch) => continue,
+                // The search of another endpoint may have passed it.
+                _ if epoch <= verifier.find_known_epoch(last_epoch) => continue,
                 Some(proof) => proof,
                 None => self.fetch_epoch(index, epoch).await?,
             };

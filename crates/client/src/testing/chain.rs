@@ -218,3 +218,15 @@ pub fn build_long_epoch_chain(last_epoch: u64, new_key_epochs: &[u64]) -> Arc<Mo
     }
     Arc::new(chain)
 }
+
+/// Returns the handover to `epoch` that a dealer of [`build_long_epoch_chain`] can sign: with the group secret of the
+/// genesis, and vote keys of its own. Its `finality` is a block of the forged epoch before.
+pub fn forge_handover(chain: &MockChain, epoch: u64) -> EpochProof {
+    let mut dealer = chain.keys.clone();
+    // The epoch seeds the vote keys.
+    dealer.epoch = Epoch(1 << 32);
+    dealer = dealer.create_successor(4);
+    let mut next = dealer.clone();
+    (dealer.epoch, next.epoch) = (Epoch(epoch - 1), Epoch(epoch));
+    EpochStart::new(next.get_epoch_info(), &dealer.build_last_block(None, epoch, &[], &next)).to_proof()
+}

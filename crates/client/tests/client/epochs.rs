@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::json;
 use tiercert_client::{
-    Epoch, FollowEvent, Level, Options, Outcome, Start, Verifier, VerifyError,
+    Epoch, Error, FollowEvent, Level, Options, Outcome, Start, Verifier, VerifyError,
     testing::{
         Behavior, MockEndpoint, build_epoch_chain, build_epoch_chain_at, build_long_epoch_chain,
-        build_transaction,
+        build_transaction, forge_handover,
     },
 };
 use tokio::time::{sleep, timeout};
@@ -114,7 +114,8 @@ async fn a_stale_endpoint_does_not_win_while_the_handovers_of_a_current_one_arri
 
 #[tokio::test]
 async fn a_first_proof_skips_the_handovers_that_keep_the_group_key() {
-    for (new_key_epochs, max_request_count) in [(&[][..], 1), (&[200], 1), (&[3, 77, 78, 199], 80)] {
+    for (new_key_epochs, max_request_count) in [(&[][..], 9), (&[1], 9), (&[200], 9), (&[3, 77, 78, 199], 80)]
+    {
         let chain = build_long_epoch_chain(200, new_key_epochs);
         let (client, [endpoint]) = start_endpoints(&chain, [Behavior::Honest], get_options());
         let proof =
@@ -174,6 +175,7 @@ async fn a_distant_handover_under_another_group_key_is_an_invalid_response() {
 fn a_skip_requires_the_commitment_the_present_group_key_and_a_height_of_its_range() {
     let (chain, stale) = (build_long_epoch_chain(30, &[20]), build_long_epoch_chain(30, &[]));
     let verifier = Verifier::new(&chain.keys.genesis).unwrap();
+    chain.epochs[..8].iter().for_each(|epoch| verifier.add_epoch(&epoch.proof).unwrap());
     let mut forged = chain.epochs[19].proof.clone();
     forged.vote_keys.swap(0, 1);
     assert_eq!(verifier.add_epoch(&forged), Err(VerifyError::UncommittedEpoch));
@@ -190,5 +192,55 @@ fn a_skip_requires_the_commitment_the_present_group_key_and_a_height_of_its_rang
 
     let strict = Verifier::new(&chain.keys.genesis).unwrap();
     strict.require_every_handover();
+    chain.epochs[..8].iter().for_each(|epoch| strict.add_epoch(&epoch.proof).unwrap());
     assert_eq!(strict.add_epoch(&chain.epochs[19].proof), Err(VerifyError::UnknownEpoch(19)));
+}
+
+/// The endpoint serves the genuine handovers up to `last_genuine_epoch`, and a dealer's epoch 100 as the latest.
+async fn request_forged_finality(new_key_epochs: &[u64], last_genuine_epoch: u64) -> Result<(), Error> {
+    let chain = build_long_epoch_chain(100, new_key_epochs);
+    let forged_chain = chain.clone();
+    let behavior = tamper_with(move |path, value| {
+        match path.strip_prefix("/v1/epochs/").map(|text| text.parse().unwrap()) {
+            Some(epoch) if epoch <= last_genuine_epoch => {}
+            Some(epoch) => *value = json!(forge_handover(&forged_chain, epoch)),
+            None if path.contains("finality") => *value = json!(forge_handover(&forged_chain, 101).finality),
+            None => {}
+        }
+    });
+    let (client, _endpoints) = start_endpoints(&chain, [behavior], get_options());
+    client.get_latest_finality(Level::Full).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_dealer_cannot_hide_a_new_group_key_among_the_first_eight_handovers() {
+    for (new_key_epoch, last_genuine_epoch) in [(1, 0), (1, 1), (1, 20), (8, 7), (8, 8)] {
+        let result = request_forged_finality(&[new_key_epoch], last_genuine_epoch).await;
+        assert_invalid(result, &format!("epoch {}:", last_genuine_epoch + 1));
+    }
+}
+
+#[tokio::test]
+async fn a_dealer_cannot_forge_a_handover_of_a_chain_with_fewer_than_eight() {
+    assert_invalid(request_forged_finality(&[], 7).await, "epoch 8:");
+}
+
+/// See `journal/skipping-handovers.md`.
+#[tokio::test]
+#[should_panic(expected = "the client has accepted the forgery")]
+async fn a_dealer_cannot_hide_a_new_group_key_after_epoch_8_from_a_new_client() {
+    assert!(request_forged_finality(&[9], 8).await.is_err(), "the client has accepted the forgery");
+}
+
+#[tokio::test]
+async fn a_replaced_group_key_of_the_genesis_authenticates_no_earlier_epoch() {
+    let chain = build_long_epoch_chain(30, &[30]);
+    let (client, _endpoints) = start_endpoints(&chain, [Behavior::Honest], get_options());
+    client.get_latest_finality(Level::Full).await.unwrap();
+    let verifier = client.get_verifier();
+    for epoch in [9, 20, 29, 31, 1000] {
+        assert!(verifier.add_epoch(&forge_handover(&chain, epoch)).is_err(), "{epoch}");
+    }
+    verifier.add_epoch(&chain.epochs[29].proof).unwrap();
+    assert_eq!(client.get_finality(21, Level::Full).await.unwrap().value.header.epoch, 20);
 }

@@ -47,6 +47,12 @@ impl EpochTable {
         self.get_proofs(epoch).last().map_or(self.root_epoch, |proof| proof.epoch)
     }
 
+    /// Whether the highest known epoch up to `epoch` has the group key of the root.
+    pub fn has_root_group_key(&self, epoch: Epoch) -> bool {
+        let root_key = self.root_keys.group_key.to_compressed();
+        self.get_proofs(epoch).last().is_none_or(|proof| proof.group_key.0 == root_key)
+    }
+
     pub fn get_epoch(&mut self, epoch: Epoch) -> Result<KnownEpoch, VerifyError> {
         if self.find_known_epoch(epoch) != epoch {
             return Err(VerifyError::UnknownEpoch(epoch.0));

@@ -1,7 +1,10 @@
 //! Following handovers, in sequence by the vote keys of each epoch, or directly by an unchanged group key.
 //!
 //! The threshold signature of an epoch's last block takes t shares, so it authenticates the next epoch without the
-//! epochs before. See `journal/skipping-handovers.md`.
+//! epochs before. A dealer may know the secret of the genesis's group key, but no vote key.
+//!
+//! Invariant: that key alone authenticates a handover only if the first eight, verified in sequence, have kept it, and no
+//! known one has replaced it. See `journal/skipping-handovers.md`.
 
 use std::sync::{Arc, atomic::Ordering};
 
@@ -10,13 +13,14 @@ use tiercert_types::{Epoch, EpochProof, EpochStart, Finality, Hash, Level};
 use super::{GroupVerifier, Verifier, epochs::EpochTable};
 use crate::{Error, VerifyError, epoch_keys::EpochKeys};
 
-/// The handovers up to this epoch are always verified in sequence, so that release 0.5.0 accepts the proofs that are
-/// exported from a chain with few changes.
-const LAST_SEQUENTIAL_EPOCH: Epoch = Epoch(8);
-
 impl Verifier {
+    /// The handovers up to this epoch are verified in sequence before any later one, so no endpoint can hide a new group
+    /// key among them.
+    pub const LAST_SEQUENTIAL_EPOCH: Epoch = Epoch(8);
+
     /// Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret.
-    /// It is not the default, because a first proof then needs every epoch. Call it first if a dealer may have kept that secret.
+    /// It is not the default, because a first proof then needs every epoch. Call it first if epoch 8 still has the group
+    /// key of a dealer that may have kept the secret.
     pub fn require_every_handover(&self) {
         self.may_skip_handovers.store(false, Ordering::Relaxed);
     }
@@ -53,8 +57,9 @@ impl Verifier {
 
     /// Verifies the handover to `proof.epoch`, and installs its keys. Adding the same handover again has no effect.
     ///
-    /// [`VerifyError::UnknownEpoch`] means that an earlier handover must be added first: the previous one up to epoch 8
-    /// or with [`Self::require_every_handover`], and otherwise the one that has replaced the group key.
+    /// [`VerifyError::UnknownEpoch`] means that an earlier handover must be added first: one of the first eight, one
+    /// that has replaced the group key, or the previous one. That is needed with [`Self::require_every_handover`], and
+    /// under the genesis's group key once a later epoch is known to have another.
     pub fn add_epoch(&self, proof: &EpochProof) -> Result<(), VerifyError> {
         let header = &proof.finality.header;
         if header.epoch.checked_add(1) != Some(proof.epoch.0) {
@@ -68,12 +73,23 @@ impl Verifier {
         }
         let mut verified_proof = proof.clone();
         verified_proof.finality.saved = None;
-        if self.may_skip_handovers.load(Ordering::Relaxed) && proof.epoch > LAST_SEQUENTIAL_EPOCH {
+        if self.may_skip_to(header.get_epoch()) {
             self.verify_threshold_signature(&verified_proof.finality)?;
         } else {
             self.verify_finality(&verified_proof.finality, Level::Full)?;
         }
         self.epochs.lock().insert_proof(verified_proof)
+    }
+
+    /// Whether the threshold signature alone authenticates the last block of `epoch`.
+    fn may_skip_to(&self, epoch: Epoch) -> bool {
+        let epochs = self.epochs.lock();
+        let is_key_replaced = epochs.has_root_group_key(epoch) && !epochs.has_root_group_key(Epoch::MAX);
+        // The proof of a known epoch is only compared.
+        let is_known = epochs.find_known_epoch(epoch + 1) == epoch + 1;
+        self.may_skip_handovers.load(Ordering::Relaxed)
+            && epochs.find_known_epoch(epoch) >= Self::LAST_SEQUENTIAL_EPOCH
+            && (is_known || !is_key_replaced)
     }
 
     /// Verifies `finality` with the group key of the highest known epoch up to its own.
