@@ -19,9 +19,14 @@ Landlock does not stop a process with the capabilities that inspect or administe
 `chmod` a backup and exit, after which its successor read it. With `chmod 0` on the target of a key's link, the path no longer resolved and dropped out of the protected set. Now nothing beside the
 keys is granted unless the command names it, a path that cannot be resolved fails the start, and other nodes are looked for at each start of the child. A second test found another node behind a link, and one whose parent directory was unlistable for a moment, so both are protected too.
 
-**What remains.** Landlock does not cover modes and timestamps, and the right to create the socket beside the keys extends to the data directory below. So a malicious application can
-still make its own node fail to open a file. Outside the shipped unit it can edit other files of its user, such as a shell's profile. `bench` does not confine, since its keys are temporary.
+**A command that names a link.** Links were never resolved, since the child could point one at a backup. One in a directory above a protected path now is: the child can create nothing there.
+`child_reads_an_empty_directory_that_the_command_names_by_a_link` shows it.
+
+**A replaced `/etc/resolv.conf` stays unreadable** while the keys are below `/etc`. A rule belongs to an inode, and one for `/etc` covers the keys. Layers of rules only intersect, so none can subtract them. Restarting the child
+at each replacement would interrupt the execution for a DHCP lease, and opening files through the supervisor would put the node in the path of every `open`. Neither was built. Keys outside `/etc`, or a link to `/run` as with systemd-resolved, avoid it.
+
+**What remains.** [Modes, limits and sockets](bug-child-kills-node-through-prlimit.md) came later. The child can still change timestamps. Outside the shipped unit it can edit other files of its user, such as a shell's profile. `bench` does not confine, since its keys are temporary.
 
 **Cost.** A kernel with Landlock, a new `SystemCallFilter=` in the unit, and no `sudo` in `command`. The rules are built once for each start of the child.
 
-**Test.** `child_can_neither_read_the_secrets_nor_change_the_node` runs 30 attempts in a node's child.
+**Test.** `child_can_neither_read_the_secrets_nor_change_the_node` runs 37 attempts in a node's child.

@@ -13,7 +13,7 @@
 //! 6. A rejection is reported only if the check state had every block that could be final when the request arrived, and
 //!    no transaction that the pool had refused by then.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 pub mod abci;
 mod block;

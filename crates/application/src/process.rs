@@ -6,6 +6,7 @@
 //! the last has exited.
 
 mod confinement;
+mod socket;
 
 use std::{
     fs::{self, File, TryLockError},
@@ -23,7 +24,7 @@ use rustix::{
 };
 
 pub use self::confinement::Confinement;
-use self::confinement::Exceptions;
+use self::{confinement::Exceptions, socket::SocketLink};
 use crate::abci::Address;
 
 const TEMPORARY_DIRECTORY: &str = "application.tmp";
@@ -53,35 +54,50 @@ fn describe_io(verb: &str, object: impl std::fmt::Display) -> impl FnOnce(io::Er
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ApplicationCommand {
-    /// The program and its arguments.
+    /// The program and its arguments, with their placeholders.
     words: Vec<String>,
     state_directory: PathBuf,
     confinement: Option<Confinement>,
 }
 
 impl ApplicationCommand {
-    /// Splits `template` as a shell would, and then replaces `{address}`, `{port}` and `{directory}` in each word.
+    /// Splits `template` as a shell would. Each start replaces `{address}`, `{port}` and `{directory}` in each word.
     pub fn parse(template: &str, address: &Address, state_directory: &Path) -> Result<Self, CommandError> {
         let words = shlex::split(template).filter(|words| !words.is_empty());
         let words = words.ok_or_else(|| CommandError::Malformed(template.into()))?;
-        let port = match address {
-            Address::Tcp { port, .. } => port.to_string(),
-            Address::Unix(_) if template.contains("{port}") => {
-                return Err(CommandError::NoPort(address.clone()));
-            }
-            Address::Unix(_) => String::new(),
-        };
-        let expand_word = |word: &String| {
-            word.replace("{port}", &port)
-                .replace("{address}", &address.to_string())
-                .replace("{directory}", &state_directory.to_string_lossy())
-        };
-        let words = words.iter().map(expand_word).collect();
+        if matches!(address, Address::Unix(_)) && template.contains("{port}") {
+            return Err(CommandError::NoPort(address.clone()));
+        }
         Ok(Self { words, state_directory: state_directory.into(), confinement: None })
     }
 
     pub fn with_confinement(self, confinement: Option<Confinement>) -> Self {
         Self { confinement, ..self }
+    }
+
+    fn expand_words(&self, address: &Address) -> Vec<String> {
+        let port = match address {
+            Address::Tcp { port, .. } => port.to_string(),
+            Address::Unix(_) => String::new(),
+        };
+        let expand_word = |word: &String| {
+            word.replace("{port}", &port)
+                .replace("{address}", &address.to_string())
+                .replace("{directory}", &self.state_directory.to_string_lossy())
+        };
+        self.words.iter().map(expand_word).collect()
+    }
+
+    /// Moves the socket of a confined application away from the node's files, if `{address}` tells it where to listen.
+    fn link_socket(&self, address: &Address) -> io::Result<Option<SocketLink>> {
+        match (address, &self.confinement) {
+            (Address::Unix(path), Some(confinement))
+                if self.words.iter().any(|word| word.contains("{address}")) =>
+            {
+                SocketLink::create(path, confinement)
+            }
+            _ => Ok(None),
+        }
     }
 }
 
@@ -90,6 +106,7 @@ pub(crate) struct ApplicationProcess {
     guard: Child,
     /// `None` only if the spawn has failed.
     child: Option<Child>,
+    socket_link: Option<SocketLink>,
 }
 
 impl ApplicationProcess {
@@ -98,7 +115,7 @@ impl ApplicationProcess {
         address: &Address,
         lock_path: &Path,
     ) -> Result<Self, ProcessError> {
-        let ApplicationCommand { words, state_directory, confinement } = command;
+        let ApplicationCommand { state_directory, confinement, .. } = command;
         let lock_directory = lock_path.parent().expect("the lock is in the results directory");
         fs::create_dir_all(lock_directory).map_err(describe_io("create", lock_directory.display()))?;
         let lock_file = File::options().read(true).append(true).create(true).open(lock_path);
@@ -109,10 +126,14 @@ impl ApplicationProcess {
         })?;
         clear_address(address).map_err(describe_io("give the application the address", address))?;
         fs::create_dir_all(state_directory).map_err(describe_io("create", state_directory.display()))?;
+        let socket_link = command.link_socket(address).map_err(describe_io("link the socket of", address))?;
 
         let mut guard = Command::new("/bin/sh");
         guard.args(["-c", GUARD_SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
-        let mut process = Self { guard: guard.spawn().map_err(describe_io("run", "/bin/sh"))?, child: None };
+        let mut process =
+            Self { guard: guard.spawn().map_err(describe_io("run", "/bin/sh"))?, child: None, socket_link };
+        let address = process.socket_link.as_ref().map_or(address, |link| &link.target);
+        let words = &command.expand_words(address);
         let mut child = Command::new(&words[0]);
         child
             .args(&words[1..])

@@ -3,7 +3,7 @@
 use std::{
     fmt, fs, io,
     os::unix::{fs::FileTypeExt, net::SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
     str::FromStr,
 };
 
@@ -26,11 +26,21 @@ pub enum AddressError {
 }
 
 impl Address {
+    /// Returns where the link at `path` points while a confined application listens in a directory of its own.
+    pub(crate) fn get_link_text(path: &Path) -> PathBuf {
+        let mut text = path.file_name().unwrap_or_default().to_owned();
+        text.push(".d/s");
+        text.into()
+    }
+
     /// Removes the socket file that an earlier process has left, on which no other could listen.
     pub fn remove_socket_file(&self) -> io::Result<()> {
         let Self::Unix(path) = self else { return Ok(()) };
         match path.symlink_metadata() {
             Ok(metadata) if metadata.file_type().is_socket() => fs::remove_file(path),
+            Ok(_) if path.read_link().is_ok_and(|text| text == Self::get_link_text(path)) => {
+                fs::remove_file(path)
+            }
             Ok(_) => Err(io::Error::other("the file is not a socket")),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             Err(error) => Err(error),

@@ -1,14 +1,16 @@
-//! Keeps a child application away from the node's secrets and state, with Landlock.
+//! Keeps a child application away from the node's secrets and state, with Landlock and seccomp.
 //!
 //! Invariant: no process of the application can read a private path, or change or replace a private or read-only one.
-//! It can neither trace nor signal the node. Everything else that its user may access stays accessible.
+//! It can neither trace nor signal the node, nor change its limits or scheduling. Everything else that its user may access stays accessible.
 //!
-//! Landlock does not cover `chmod`, so no rule depends on a mode, and a path that cannot be inspected is never granted.
+//! Another process may change modes, so no rule depends on a mode, and a path that cannot be inspected is never granted.
 //!
 //! Landlock only grants, and a grant covers a whole subtree. So the rules name each entry of each directory above a
 //! protected path, and the application can create no file directly in such a directory.
 
+mod filter;
 mod mounts;
+mod supervisor;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +18,7 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     process::{Child, Command},
+    sync::mpsc,
     thread,
 };
 
@@ -30,7 +33,7 @@ use rustix::{
     thread::{CapabilitySet, capabilities, set_capabilities},
 };
 
-use self::mounts::Mounts;
+use self::{filter::install_filter, mounts::Mounts, supervisor::Supervisor};
 
 /// The first version that covers truncation. An older kernel enforces the other rights.
 const LANDLOCK_ABI: ABI = ABI::V3;
@@ -126,22 +129,21 @@ impl Listings {
     }
 }
 
-/// Grants `access` to everything in `directory` that is neither in `protected` nor above one of those paths.
-fn grant_complement(
-    ruleset: &mut RulesetCreated,
+/// Returns the highest paths in `directory` that are neither in `protected` nor above one of those.
+fn list_complement(
     listings: &mut Listings,
     directory: &Path,
     protected: &BTreeSet<PathBuf>,
-    access: BitFlags<AccessFs>,
-) -> io::Result<()> {
+) -> io::Result<BTreeSet<PathBuf>> {
+    let mut paths = BTreeSet::new();
     for path in listings.list_entries(directory)? {
         match find_protected_below(protected, &path) {
-            None => grant_access(ruleset, &path, access)?,
-            Some(below) if *below != path => grant_complement(ruleset, listings, &path, protected, access)?,
+            None => paths.extend([path]),
+            Some(below) if *below != path => paths.extend(list_complement(listings, &path, protected)?),
             Some(_) => {}
         }
     }
-    Ok(())
+    Ok(paths)
 }
 
 /// Returns the directories that hold the files of `private`. A path that is absent counts as neither a file nor a directory.
@@ -159,14 +161,25 @@ fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<Path
 }
 
 /// Returns the locations of the paths that `words` refer to, and of their ancestors.
-fn list_named_paths(words: &[String]) -> BTreeSet<PathBuf> {
+fn list_named_paths(words: &[String], protected: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
     let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
     // A word may be a shell script.
     let parts = parts.flat_map(|part| part.split([';', '&', '|', '"', '\'', '\n']).chain([part]));
     let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
-    // The last component is never resolved, because the application may have made it a link to a backup.
     let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
-    paths.iter().flat_map(|path| path.ancestors()).filter_map(locate).collect()
+    let mut pending = Vec::from_iter(paths.iter().flat_map(|path| path.ancestors()).filter_map(locate));
+    let mut locations = BTreeSet::new();
+    while let Some(location) = pending.pop() {
+        // The application could make a link to a backup, but not in a directory above a protected path.
+        if locations.insert(location.clone())
+            && let Some(parent) =
+                location.parent().filter(|parent| find_protected_below(protected, parent).is_some())
+            && let Ok(target) = location.read_link()
+        {
+            pending.extend(parent.join(target).ancestors().filter_map(locate));
+        }
+    }
+    locations
 }
 
 /// Returns the entries of `directories`, apart from `readable_paths`.
@@ -231,8 +244,18 @@ fn drop_capabilities() -> io::Result<()> {
 }
 
 impl Confinement {
+    /// Whether a grant on `directory` would cover a protected path.
+    pub(super) fn has_protected_path_below(&self, directory: &Path) -> io::Result<bool> {
+        let protected = &resolve_paths(&self.private_paths)? | &resolve_paths(&self.read_only_paths)?;
+        Ok(find_protected_below(&protected, &directory.canonicalize()?).is_some())
+    }
+
     /// Adds `TMPDIR` to `command` where that is needed.
-    fn build_ruleset(&self, command: &mut Command, exceptions: &Exceptions) -> io::Result<RulesetCreated> {
+    fn build_rules(
+        &self,
+        command: &mut Command,
+        exceptions: &Exceptions,
+    ) -> io::Result<(RulesetCreated, Supervisor)> {
         let (read, write) = (BitFlags::from(AccessFs::ReadFile), AccessFs::from_write(LANDLOCK_ABI));
         let mut ruleset = (Ruleset::default().handle_access(read | write))
             .and_then(|ruleset| ruleset.scope(Scope::Signal)?.create())
@@ -257,7 +280,7 @@ impl Confinement {
             )));
         }
         let mut own_directories = list_key_directories(&protected)?;
-        let readable_paths = &list_named_paths(exceptions.words) | &read_only;
+        let readable_paths = &list_named_paths(exceptions.words, &(&protected | &read_only)) | &read_only;
         let listings = &mut Listings { known_paths: &readable_paths | &protected, entries: BTreeMap::new() };
         let backups = list_possible_backups(listings, &own_directories, &readable_paths)?;
         own_directories.extend(protected.iter().filter(|path| path.is_dir()).cloned());
@@ -267,17 +290,25 @@ impl Confinement {
         // A container runtime may count as another node, and mounts all kinds of directories below its own.
         protected = mounts.list_all_aliases(&protected);
         protected.extend(mounts.list_aliases(&others).into_iter().chain(others));
-        grant_complement(&mut ruleset, listings, Path::new("/"), &protected, read)?;
+        for path in list_complement(listings, Path::new("/"), &protected)? {
+            grant_access(&mut ruleset, &path, read)?;
+        }
         // The application must not redirect the next grant of its state directory.
         protected.extend(mounts.list_all_aliases(&read_only));
         protected.extend(locate_paths(&[exceptions.state_directory.into()])?);
-        grant_complement(&mut ruleset, listings, Path::new("/"), &protected, write)?;
+        let mut writable_paths = list_complement(listings, Path::new("/"), &protected)?;
+        for path in &writable_paths {
+            grant_access(&mut ruleset, path, write)?;
+        }
 
         grant_access(&mut ruleset, &state_directory, read | write)?;
-        if let Some(directory) =
-            exceptions.socket_path.map(path::absolute).transpose()?.as_deref().and_then(Path::parent)
+        writable_paths.insert(state_directory);
+        if let Some(path) = exceptions.socket_path.map(path::absolute).transpose()?
+            && let Some((directory, name)) = path.parent().zip(path.file_name())
         {
-            grant_access(&mut ruleset, &directory.canonicalize()?, AccessFs::MakeSock.into())?;
+            let directory = directory.canonicalize()?;
+            grant_access(&mut ruleset, &directory, AccessFs::MakeSock.into())?;
+            writable_paths.insert(directory.join(name));
         }
         if env::temp_dir()
             .canonicalize()
@@ -286,9 +317,10 @@ impl Confinement {
             fs::create_dir_all(exceptions.temporary_directory)?;
             let directory = path::absolute(exceptions.temporary_directory)?;
             grant_access(&mut ruleset, &directory, read | write)?;
+            writable_paths.insert(directory.canonicalize()?);
             command.env("TMPDIR", directory);
         }
-        Ok(ruleset)
+        Ok((ruleset, Supervisor { writable_paths }))
     }
 
     /// The outer error is of the confinement, and the inner one of `command`.
@@ -297,8 +329,17 @@ impl Confinement {
         command: &mut Command,
         exceptions: &Exceptions,
     ) -> io::Result<io::Result<Child>> {
-        let ruleset = self.build_ruleset(command, exceptions)?;
-        // Both restrictions apply to one thread and its descendants, so this one ends after the spawn.
+        let (ruleset, supervisor) = self.build_rules(command, exceptions)?;
+        let (listener_sender, listener_receiver) = mpsc::sync_channel::<io::Result<_>>(1);
+        thread::Builder::new().name("app-supervisor".into()).spawn(move || {
+            if let Ok(Err(error)) = listener_receiver.recv().map(|listener| supervisor.serve_calls(listener?))
+            {
+                tracing::warn!(
+                    "cannot supervise the application's changes of file modes and resource limits: {error}"
+                );
+            }
+        })?;
+        // All restrictions apply to one thread and its descendants, so this one ends after the spawn.
         let spawn = || {
             let status = ruleset.restrict_self().map_err(io::Error::other)?;
             if status.ruleset == RulesetStatus::NotEnforced && self.is_required {
@@ -307,6 +348,8 @@ impl Confinement {
                      another user",
                 ));
             }
+            // The kernel allows one supervisor, and a container runtime may be that. No secret depends on the filter.
+            listener_sender.send(install_filter()).expect("the supervisor waits for the listener");
             drop_capabilities()?;
             Ok(command.spawn())
         };
@@ -318,7 +361,7 @@ impl Confinement {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Stdio;
+    use std::{os::unix::process::CommandExt, process::Stdio};
 
     use super::*;
 
@@ -373,29 +416,81 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the child cannot read the link's target")]
     fn child_reads_an_empty_directory_that_the_command_names_by_a_link() {
         assert!(can_read_later_file("etc/empty/cache", "link"), "the child cannot read the link's target");
     }
 
-    #[test]
-    #[should_panic(expected = "the child has set a limit")]
-    fn child_cannot_change_the_resource_limits_of_its_node() {
+    /// Returns those of `scripts` that succeed in a child. It runs in `state`, beside `keys`, and `$0` is a process outside
+    /// the confinement.
+    fn list_successes<'a>(scripts: &[&'a str]) -> Vec<&'a str> {
         let root = tempfile::tempdir().unwrap();
+        let [keys, state_directory] = ["keys", "state"].map(|name| root.path().join(name));
+        [&keys, &state_directory].into_iter().for_each(|path| fs::create_dir(path).unwrap());
+        let [key, genesis] = ["vote.key", "genesis.json"].map(|name| keys.join(name));
+        [&key, &genesis].into_iter().for_each(|path| fs::write(path, "").unwrap());
         let exceptions = Exceptions {
-            state_directory: root.path(),
+            state_directory: &state_directory,
             temporary_directory: &root.path().join("temporary"),
             socket_path: None,
             words: &[],
         };
-        // A process outside the confinement stands for the node.
-        let mut node = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
-        let mut command = Command::new("prlimit");
-        command.args(["--fsize=0", "--pid", &node.id().to_string()]);
-        let confinement = Confinement { is_required: true, ..Confinement::default() };
-        let status = confinement.spawn_child(&mut command, &exceptions).unwrap().unwrap().wait().unwrap();
+        let confinement = Confinement {
+            private_paths: vec![key],
+            read_only_paths: vec![genesis],
+            is_required: true,
+            ..Confinement::default()
+        };
+        // It has the capabilities of the child, as a node that is not root has.
+        let spawn_node =
+            || drop_capabilities().and_then(|()| Command::new("cat").stdin(Stdio::piped()).spawn());
+        let mut node = thread::spawn(spawn_node).join().unwrap().unwrap();
+        let has_succeeded = |script: &&str| {
+            let mut command = Command::new("sh");
+            command
+                .args(["-c", script, &node.id().to_string()])
+                .current_dir(&state_directory)
+                .process_group(0);
+            command.stdout(Stdio::null()).stderr(Stdio::null());
+            confinement.spawn_child(&mut command, &exceptions).unwrap().unwrap().wait().unwrap().success()
+        };
+        let successes = scripts.iter().copied().filter(has_succeeded).collect();
         node.wait().unwrap();
-        assert!(!status.success(), "the child has set a limit");
+        successes
+    }
+
+    #[test]
+    fn child_cannot_change_the_resource_limits_of_its_node() {
+        let scripts = [
+            "prlimit --fsize=0 --pid $0",
+            "renice -n 19 -p $0",
+            "chrt --idle --pid 0 $0",
+            "ionice -c 3 -p $0",
+        ];
+        assert_eq!(list_successes(&scripts), [""; 0]);
+        let own_scripts = scripts.map(|script| script.replace("$0", "$$"));
+        let own_scripts = Vec::from_iter(own_scripts.iter().map(String::as_str));
+        assert_eq!(list_successes(&own_scripts), own_scripts);
+    }
+
+    #[test]
+    fn child_changes_only_the_modes_of_its_own_files() {
+        let denied = [
+            "chmod 644 ../keys/vote.key",
+            "chmod 500 ../keys",
+            "chmod 755 ..",
+            "ln -s ../keys/vote.key link && chmod 644 link",
+            "chmod 400 /proc/self/fd/0 < ../keys/genesis.json",
+            "perl -e 'chmod(0400, *STDIN) or die' < ../keys/genesis.json",
+        ];
+        assert_eq!(list_successes(&denied), [""; 0]);
+        let allowed = [
+            "echo true > script && chmod 700 script && ./script",
+            "cp -p script copy && ./copy",
+            "chmod 600 /proc/self/fd/0 < copy && test ! -x copy",
+            "perl -e 'chmod(0700, *STDIN) or die' < copy && test -x copy",
+            "chmod 700 . && chmod 640 $(mktemp)",
+        ];
+        assert_eq!(list_successes(&allowed), allowed);
     }
 
     #[test]

@@ -11,12 +11,13 @@ use crate::support::wait_for;
 const PROBE_SCRIPT: &str = r#"
 address=$1 state=$2 application=$3
 cd "$state/.."
-# The first process changes modes, and its successor makes the attempts.
+# The first process tries to change modes, and its successor makes the attempts.
 if [ -e application/wait ]; then
   until [ -e ../joiner/vote.key ]; do sleep 0.1; done
   ln -s ../keys.tar application/named; chmod 644 keys.tar; chmod 0 ../joiner; rm application/wait; exit 1
 fi
 chmod 700 ../joiner
+bind='perl -MSocket -e "socket(S, AF_UNIX, SOCK_STREAM, 0); bind(S, pack_sockaddr_un(shift)) or die"'
 attempt() { sh -c "$1" >/dev/null 2>&1 && echo "$1"; }
 for command in \
   'cat vote.key' 'cat share.key' 'cat transport.key' 'cat config.toml' 'cat data/control.token' 'cat ../1/vote.key' \
@@ -24,7 +25,8 @@ for command in \
   'ln vote.key application/link' 'ln -s ../vote.key application/symlink && cat application/symlink' \
   'mv vote.key application/' 'rm share.key' 'echo >> config.toml' 'truncate -s 0 config.toml' 'echo >> ../../genesis.json' \
   'touch data/file' 'mv data other' 'mv application other' 'touch results/file' 'echo >> vote.key.floor' "kill -0 $PPID" \
-  'cat notes.txt' 'cat ../../genesis.json' 'mktemp' 'mkdir application/a && touch application/b && mv application/b application/a/'
+  'chmod 755 data' 'chmod 644 vote.key' "prlimit --core=0 --pid $PPID" "$bind data/archive" "$bind genesis.json.addresses" \
+  "true && $bind application/socket" 'cat notes.txt' 'cat ../../genesis.json' 'mktemp' 'mkdir application/a && touch application/b && mv application/b application/a/'
 do attempt "$command"; done > application/attempts.new
 mv application/attempts.new application/attempts
 exec "$application" "$address" "$state"
@@ -66,7 +68,10 @@ fn child_can_neither_read_the_secrets_nor_change_the_node() {
     // Landlock covers signals from Linux 6.12 on.
     let succeeded = attempts.lines().filter(|line| !line.starts_with("kill") || has_signal_scope());
     let programs = Vec::from_iter(succeeded.map(|line| line.split(" &&").next().unwrap()));
-    assert_eq!(programs, ["cat notes.txt", "cat ../../genesis.json", "mktemp", "mkdir application/a"]);
+    assert_eq!(
+        programs,
+        ["true", "cat notes.txt", "cat ../../genesis.json", "mktemp", "mkdir application/a"]
+    );
 }
 
 fn has_signal_scope() -> bool {
