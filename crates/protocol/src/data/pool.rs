@@ -10,8 +10,10 @@ use crate::{execution::Work, overlay::context::Context};
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The light clients together have at most this fraction of the pool.
 const LIGHT_DIVISOR: usize = 8;
-/// The pool remembers this many further clients that have sent one entry.
-const MAX_RESENDER_COUNT: usize = 7;
+/// Each entry has room for this many further clients that have sent it.
+const OWN_RESENDER_COUNT: usize = 7;
+/// All entries together have room for this many more. A leaver's streams take about 20 MiB for those.
+const MAX_EXTRA_RESENDER_COUNT: usize = 1 << 14;
 
 /// Numbers the entries in order of acceptance.
 pub type EntryId = u64;
@@ -45,6 +47,8 @@ pub struct Pool {
     total_usage: Usage,
     /// The other clients for which an entry was accepted. A follower forwards by client, so their order needs it too.
     resenders: BTreeMap<EntryId, Vec<ClientId>>,
+    /// Those above [`OWN_RESENDER_COUNT`], summed over the entries.
+    extra_resender_count: usize,
 }
 
 /// The sums over some entries.
@@ -149,13 +153,25 @@ impl Pool {
         std::iter::once(entry.client).chain(self.resenders.get(&entry_id).into_iter().flatten().copied())
     }
 
+    /// Whether [`Self::record_resend`] would stay within the bound of its memory.
+    pub fn has_room_for_resend(&self, id: &Hash, client: ClientId) -> bool {
+        let is_recordable = |&entry_id: &EntryId| {
+            let entry = self.get_entry(entry_id).expect("each id has an entry");
+            self.iter_senders(entry_id, entry).count() <= OWN_RESENDER_COUNT
+                || self.iter_senders(entry_id, entry).any(|sender| sender == client)
+        };
+        self.extra_resender_count < MAX_EXTRA_RESENDER_COUNT
+            || self.entry_ids.get(id).is_none_or(is_recordable)
+    }
+
     /// Notes that `client` has sent the transaction `id`. Returns whether the pool contains that.
     pub fn record_resend(&mut self, id: &Hash, client: ClientId) -> bool {
         let Some(&entry_id) = self.entry_ids.get(id) else { return false };
         if self.get_entry(entry_id).is_some_and(|entry| entry.client != client) {
             let clients = self.resenders.entry(entry_id).or_default();
-            if clients.len() < MAX_RESENDER_COUNT && !clients.contains(&client) {
+            if !clients.contains(&client) {
                 clients.push(client);
+                self.extra_resender_count += usize::from(clients.len() > OWN_RESENDER_COUNT);
             }
         }
         true
@@ -181,7 +197,8 @@ impl Pool {
         if self.slots.len() > 2 * self.entry_ids.len() {
             self.slots.retain(|(_, entry)| entry.is_some());
         }
-        self.resenders.remove(&entry_id);
+        let resender_count = self.resenders.remove(&entry_id).map_or(0, |clients| clients.len());
+        self.extra_resender_count -= resender_count.saturating_sub(OWN_RESENDER_COUNT);
         self.total_usage.remove_entry(&entry);
         let usage = self.client_usages.get_mut(&entry.client).expect("the client has an entry");
         usage.remove_entry(&entry);
@@ -234,6 +251,24 @@ mod tests {
         assert_eq!(Vec::from_iter(pool.iter().map(|(entry_id, _)| entry_id)), expected);
         let found = (0..=1001).filter_map(|entry_id| pool.get_entry(entry_id));
         assert_eq!(Vec::from_iter(found.map(|entry| entry.transaction.expires_at_ms)), expected);
+    }
+
+    #[test]
+    fn every_sender_of_an_entry_is_recorded_until_the_shared_room_is_full() {
+        let (mut pool, [popular, other]) = (Pool::default(), [1, 2].map(build_entry));
+        pool.insert(popular.clone());
+        pool.insert(other.clone());
+        let record_all = |pool: &mut Pool, id| {
+            let record_client =
+                |&client: &ClientId| pool.has_room_for_resend(id, client) && pool.record_resend(id, client);
+            (1..).map(ClientId).take_while(record_client).count()
+        };
+        let max_count = OWN_RESENDER_COUNT + MAX_EXTRA_RESENDER_COUNT;
+        assert_eq!(record_all(&mut pool, &popular.id), max_count);
+        assert_eq!(pool.iter_senders(1, &popular).count(), 1 + max_count);
+        assert_eq!(record_all(&mut pool, &other.id), OWN_RESENDER_COUNT);
+        pool.remove(&popular.id);
+        assert_eq!(record_all(&mut pool, &other.id), max_count);
     }
 
     #[test]

@@ -52,9 +52,16 @@ impl Transactions {
     }
 
     /// Returns whether `entry` is a copy of a pending or final transaction.
-    fn accept_copy(&mut self, entry: &Entry, chain: &Chain) -> bool {
-        self.pool.record_resend(&entry.id, entry.client)
-            || chain.read_transaction_index().get_height(&entry.id, entry.transaction.expires_at_ms).is_some()
+    fn accept_copy(&mut self, entry: &Entry, chain: &Chain) -> Result<bool, Refusal> {
+        // ORDER: a leaver keeps a client's order only if its pool knows every transaction that it has accepted for that client.
+        if !self.pool.has_room_for_resend(&entry.id, entry.client) {
+            return Err(Refusal::Overloaded);
+        }
+        Ok(self.pool.record_resend(&entry.id, entry.client)
+            || chain
+                .read_transaction_index()
+                .get_height(&entry.id, entry.transaction.expires_at_ms)
+                .is_some())
     }
 
     /// Fails while the full certificates or the application are behind. A lane exceeds its part of the work only
@@ -120,7 +127,7 @@ impl Transactions {
         chain: &Chain,
         context: &Context,
     ) -> Result<Admission, Refusal> {
-        if self.accept_copy(&entry, chain) {
+        if self.accept_copy(&entry, chain)? {
             return Ok(Admission::Accepted);
         }
         self.check_backlogs(entry.client, chain, context)?;
@@ -143,13 +150,14 @@ impl Transactions {
 
     /// Accepts or refuses a submission that has waited.
     fn decide_submission(&mut self, entry: Entry, ticket: Ticket, chain: &Chain, context: &Context) {
-        let (client, is_new) = (entry.client, !self.accept_copy(&entry, chain));
+        let (client, copy_result) = (entry.client, self.accept_copy(&entry, chain));
+        let is_new = copy_result == Ok(false);
         let result = if is_new {
             self.check_lifetime(&entry, context)
                 .and(self.check_expiry(&entry, context))
                 .and(self.check_backlogs(client, chain, context))
         } else {
-            Ok(())
+            copy_result.map(drop)
         };
         if is_new && result.is_ok() {
             self.accept_entry(entry, context);

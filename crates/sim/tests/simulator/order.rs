@@ -114,6 +114,19 @@ fn transactions_keep_their_order_when_a_second_address_resends_them() -> TestRes
     simulation.finish()
 }
 
+#[test]
+fn copy_is_refused_once_the_pool_cannot_record_its_sender() -> TestResult {
+    let mut simulation = start_cluster(Config::new(4))?;
+    let transaction = simulation.create_transaction(100, LIFETIME_MS);
+    let mut submit_copy = |client| simulation.submit_as(ClientId(client), 0, &transaction);
+    let accepted_count = (1..20_000).take_while(|&client| submit_copy(client) == Some(Ok(()))).count();
+    assert_eq!(accepted_count, 8 + 16_384);
+    assert_eq!([1, 20_000].map(submit_copy), [Some(Ok(())), Some(Err(tiercert_types::Refusal::Overloaded))]);
+    simulation.run_for(3 * SECOND)?;
+    assert_eq!(list_final_ids(&simulation), [transaction.compute_id()]);
+    simulation.finish()
+}
+
 /// The proposer seals 6 s after its slot. Its block may then hold the second transaction, but not the first.
 #[test]
 fn transaction_that_a_late_block_may_not_hold_is_not_overtaken() -> TestResult {

@@ -295,3 +295,23 @@ fn inherited_transactions_are_in_the_stream_of_each_client_that_sent_them() {
     fixture.expect_batch(0, &[0, 1, 2]);
     fixture.expect_batch(0, &[0, 1, 2]);
 }
+
+#[test]
+fn inherited_transaction_precedes_the_next_one_of_its_twentieth_sender() {
+    let (mut fixture, mut pool) = (Fixture::new(1, 0..0), Pool::default());
+    for (number, client) in [(0, 1), (1, 20)] {
+        let transaction = build_transaction(number, 4);
+        pool.insert(Entry {
+            id: transaction.compute_id(),
+            transaction,
+            gas_wanted: 0,
+            client: ClientId(client),
+        });
+    }
+    let id = build_transaction(0, 4).compute_id();
+    assert!((2..=20).all(|client| pool.record_resend(&id, ClientId(client))));
+    fixture.forwarder = Forwarder::new(OWN_ID, pool, fixture.context);
+    let batches = Vec::from_iter(std::iter::from_fn(|| fixture.forwarder.start_batch(100, fixture.context)));
+    let batch = batches.iter().find(|batch| batch.key.client == ClientId(20)).unwrap();
+    assert_eq!(batch.transactions, [0, 1].map(|number| build_transaction(number, 4)));
+}
