@@ -25,6 +25,8 @@ A refusal before the body is parsed concerns the whole request, and in a browser
 | Remember the transactions of all clients | 3 million ids at the peak, and an ordinary resend to a node without a quorum would lose its 503 |
 | Remember a hash of each request | The copy's outcome must be exact for each transaction, also if the original's client has gone |
 
-**Not covered.** A copy that reaches another process: behind a load balancer, or after a restart.
+**A copy that reaches another process,** behind a load balancer, after a restart, or at a node of 0.5.0, escapes all that. A page cannot see a repetition, and no process knows what another has accepted. So the client now takes the first
+option too: in a browser, `submitBatch` reports each refusal as `timeout`. The endpoint's answer is the error's `cause`, by which a page still recognizes an overload. The node's rule stays, for pages without this client.
+`submit-batch.test.ts` shows it.
 
 **Test.** `browsers_copy_is_not_refused_after_the_original_has_ended` and `refused_copy_shares_the_outcome_of_a_waiting_original_whose_client_has_gone` in `crates/api/tests/server/outcomes.rs`.

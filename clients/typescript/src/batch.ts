@@ -29,7 +29,8 @@ const CONNECT_CODES: unknown[] = ["ECONNREFUSED", "ENOTFOUND"];
 
 /**
  * `error` is the endpoint's unverified refusal. Without it, the transaction is accepted or final. With the code `timeout`
- * its outcome is unknown, as for each one that the serving endpoint refuses after another may have received the batch.
+ * its outcome is unknown, as for each one that the serving endpoint refuses after another may have received the batch. A
+ * browser can never exclude that. The refusal is then the error's `cause`.
  */
 export interface BatchResult {
   id: string;
@@ -58,9 +59,16 @@ function encodeEntry(transaction: Transaction): Uint8Array {
   return concatBytes(expiry, encodeInteger("payload_length", payload.length, 4), payload);
 }
 
-/** A browser may have repeated the request, and a node can refuse the copy before it has recognized that. */
+/**
+ * A browser repeats a request whose response is lost, and shows only the answer to the copy. That may come from another
+ * process, so no refusal shows that the original was refused too.
+ */
+function mayRepeatRequests(): boolean {
+  return !globalThis.process?.versions?.node;
+}
+
 function isRefusal(error: unknown): boolean {
-  if (!globalThis.process?.versions?.node) return false;
+  if (mayRepeatRequests()) return false;
   const cause = error instanceof TypeError ? (error.cause as { code?: unknown } | undefined) : undefined;
   return REFUSAL_CODES.includes(getErrorCode(error)) || CONNECT_CODES.includes(cause?.code);
 }
@@ -68,8 +76,8 @@ function isRefusal(error: unknown): boolean {
 function markUnknown({ id, error }: BatchResult): BatchResult {
   if (!error) return { id };
   if (error.code === "expired" || error.code === "timeout") return { id, error };
-  const message = `another endpoint may have accepted it, and this one answered ${error.message}`;
-  return { id, error: new ApiError("timeout", message) };
+  const message = `an earlier request may have passed it on, and this one got ${error.message}`;
+  return { id, error: Object.assign(new ApiError("timeout", message), { cause: error }) };
 }
 
 export async function submitBatch(
@@ -112,5 +120,7 @@ export async function submitBatch(
   };
   const policy = new SubmissionPolicy(overloads, overloads.getPinned());
   const served = await reader.endpoints.requestAny(submit, { policy });
-  return attemptCount > 1 ? { ...served, value: served.value.map(markUnknown) } : served;
+  return attemptCount > 1 || mayRepeatRequests()
+    ? { ...served, value: served.value.map(markUnknown) }
+    : served;
 }

@@ -53,6 +53,17 @@ test("in a browser, the refusal of a whole request may be that of a repetition",
   assert.deepEqual([value[0], value[1]?.error?.code], [first, "timeout"]);
 });
 
+test("in a browser, the refusal of one transaction may be that of a repetition", async (context) => {
+  const refuseSecond = serveJson([first, { error: { code: "overloaded", message: "full" } }]);
+  const { client } = await startEndpoints(context, [refuseSecond]);
+  const { node } = process.versions;
+  Object.defineProperty(process.versions, "node", { value: "" });
+  context.after(() => Object.defineProperty(process.versions, "node", { value: node }));
+  const { value } = await client.submitBatch(transactions);
+  assert.deepEqual([value[0], value[1]?.error?.code], [first, "timeout"]);
+  assert.match(String(value[1]?.error?.cause), /overloaded: full/);
+});
+
 test("a batch above a limit is not sent, and splitBatches cuts it", async (context) => {
   const { client } = await startEndpoints(context, [() => assert.fail("the batch was sent")]);
   for (const [length, payloadBytes, expectedLengths] of [
