@@ -12,3 +12,6 @@
 
 **The script** needs a refusal, and a single new transfer now waits for admission instead. Its adapted copy sends 200 before the copy, which is of nonce 45, and lets the pool drain between rounds.
 Its verdict is unchanged, and it fails on 0.5.0 in 5 of 5 rounds.
+
+The unchanged script is outdated: it needs 429 for a sender's only transfer behind a backlog of five blocks. That submission now waits for up to 2 s, and the backlog frees a block's room sooner. To refuse it would bring back
+the refusal of light clients beside a heavy one. `refusal_of_a_batch_with_copies_evicts_no_accepted_transfer` runs the case on real processes with the ledger, and requires real refusals.

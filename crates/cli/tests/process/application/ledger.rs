@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tiercert_devnet::PortRange;
 use tiercert_ledger::{ACCOUNT_PATH, AccountKey, AccountProof, GenesisAccount, GenesisState, Transfer};
 use tiercert_types::{
-    ApplicationState, ByteArray, ExecutionProof, GenesisValidator, Level, QueryResponse, ResultProof,
+    ApplicationState, ByteArray, ExecutionProof, GenesisValidator, Level, QueryResponse, ResultProof, State,
     Transaction,
 };
 
@@ -39,10 +39,15 @@ fn get_account_key(account: u8) -> AccountKey {
 /// Account 0 starts with 1000, and pays account 1.
 impl ApplicationCluster {
     fn start_ledger() -> Self {
+        Self::start_ledger_with(-1)
+    }
+
+    /// A transfer takes 1 of `max_gas`.
+    fn start_ledger_with(max_gas: i64) -> Self {
         let state =
             GenesisState { accounts: vec![GenesisAccount { key: get_account_key(0), balance: 1000 }] };
-        let genesis =
-            json!({"chain_id": "ledger", "initial_height": INITIAL_HEIGHT.to_string(), "app_state": state});
+        let genesis = json!({"chain_id": "ledger", "initial_height": INITIAL_HEIGHT.to_string(), "app_state": state,
+            "consensus_params": {"block": {"max_gas": max_gas.to_string()}}});
         Self::start(&get_ledger_path(), r#"serve --address "$1" --directory "$2""#, &genesis)
     }
 
@@ -257,5 +262,61 @@ fn a_batch_passes_the_checks_in_the_order_of_its_nonces() {
         );
         assert_eq!(ledger.execute_transaction(index, &transfers[199], Level::Full).result.code, 0);
         ledger.assert_balances([800 - first_nonce, 200 + first_nonce]);
+    }
+}
+
+#[test]
+fn refusal_of_a_batch_with_copies_evicts_no_accepted_transfer() {
+    let ledger = ApplicationCluster::start_ledger_with(5);
+    let transfers = Vec::from_iter((0..1000).map(|nonce| ledger.sign_transfer(1, nonce)));
+    let (mut accepted_count, mut refused_batch_count) = (0, 0);
+    wait_for("three batches with a refusal before their copies", || {
+        // The blocks take 25 transfers a second. So most new ones get 429, while the latest accepted ones are pending.
+        let (accepted, new) = transfers.split_at(accepted_count);
+        let batch = json!([new, accepted].concat());
+        let (_, body) = send_request(&ledger.get_url(0, "/v1/transactions/batch"), Some(&batch));
+        let answers = &body.as_array()?[..new.len()];
+        accepted_count += answers.iter().take_while(|answer| answer["error"].is_null()).count();
+        let has_refusal = answers.iter().any(|answer| answer["error"]["code"] == "overloaded");
+        refused_batch_count += usize::from(has_refusal && !accepted.is_empty());
+        (refused_batch_count == 3).then_some(())
+    });
+    // Nothing is resent. This transfer succeeds only after all earlier ones.
+    let last = &transfers[accepted_count - 1];
+    let path = format!("/v1/transactions/{}/result", last.compute_id());
+    let response = wait_for("the last accepted transfer", || {
+        Some(send_request(&ledger.get_url(0, &path), None)).filter(|(status, _)| *status == 200)
+    });
+    assert_eq!(ledger.verify_result(response, last, Level::Full).result.code, 0);
+    assert_eq!(ledger.execute_transaction(0, &transfers[accepted_count], Level::Full).result.code, 0);
+}
+
+#[test]
+fn transfer_at_a_follower_without_upstreams_holds_its_nonce_only_if_it_executes() {
+    let ledger = ApplicationCluster::start_ledger();
+    let (validators, api_url) = ([0, 1, 2, 3], ledger.cluster.get_api_url(FOLLOWER));
+    // The first transfer is usually on its way when the follower notices the outage. The second is always refused.
+    for (nonce, waits_for_state) in [(0, false), (1, true)] {
+        ledger.wait_until_ready();
+        ledger.cluster.processes.pause(&validators);
+        if waits_for_state {
+            wait_for_status(&api_url, |status| status.state != State::Ready);
+        }
+        let transfer = ledger.sign_transfer(10, nonce);
+        let (status, body) =
+            send_request(&ledger.get_url(FOLLOWER, "/v1/transactions"), Some(&json!(transfer)));
+        ledger.cluster.processes.resume(&validators);
+        let is_refused = matches!(status, 429 | 503);
+        assert!(is_refused || !waits_for_state, "{status} {body}");
+        if is_refused {
+            let replacement = ledger.sign_transfer(20, nonce);
+            assert_eq!(ledger.execute_transaction(FOLLOWER, &replacement, Level::Full).result.code, 0);
+        } else {
+            let url = ledger.get_url(FOLLOWER, &format!("/v1/transactions/{}/result", transfer.compute_id()));
+            let response = wait_for("the transfer", || {
+                Some(send_request(&url, None)).filter(|(status, _)| *status == 200)
+            });
+            assert_eq!(ledger.verify_result(response, &transfer, Level::Full).result.code, 0);
+        }
     }
 }
