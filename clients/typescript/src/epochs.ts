@@ -94,8 +94,11 @@ export class EpochLoader {
       // The search of another endpoint may have passed it.
       if (epoch <= verifier.findKnownEpoch(lastEpoch)) continue;
       const proof = next.proof ?? (await this.#fetchEpoch(endpoint, epoch));
-      const needsVoteKeys = verifier.hasEpoch(epoch - 1) && verifier.requiresPreviousEpoch(epoch);
-      await (needsVoteKeys ? verifier.loadKeys(epoch - 1) : yieldToEventLoop());
+      const hasPrevious = verifier.hasEpoch(epoch - 1);
+      await (hasPrevious ? verifier.loadKeys(epoch - 1) : yieldToEventLoop());
+      // `addEpoch` would ignore the votes, which another verifier may need.
+      if (hasPrevious && !verifier.requiresPreviousEpoch(epoch))
+        verifier.verifyFinality({ ...proof.finality, saved: undefined });
       try {
         verifier.addEpoch(proof);
       } catch (error) {

@@ -42,6 +42,8 @@ const MAX_DECODED_EPOCH_COUNT = 8;
  * among them.
  */
 export const LAST_SEQUENTIAL_EPOCH = 8;
+/** Bounds the bitmaps of an epoch whose size is unknown. */
+const MAX_BITMAP_BYTES = 8192;
 const LEVELS: Level[] = ["preliminary", "full", "saved"];
 
 const { shortSignatures } = bls12_381;
@@ -81,6 +83,16 @@ function checkClaims(claims: Claim[]): void {
   if (verifyEquations(claims)) return;
   const invalid = claims.find((claim) => !verifyEquations([claim]));
   throw new VerificationError(`${invalid?.name}.signature is invalid`);
+}
+
+/** A skip cannot verify these parts, but they are exported, so every verifier must be able to read them. */
+function checkUnverifiedParts({ preliminary, full }: Finality): void {
+  decodeHex("preliminary.signature", preliminary?.signature, 48);
+  for (const [name, text] of [
+    ["preliminary.signers", preliminary.signers],
+    ["full.contributors", full?.contributors ?? ""],
+  ] as const)
+    check(decodeHex(name, text).length <= MAX_BITMAP_BYTES, `${name} exceeds ${MAX_BITMAP_BYTES} bytes`);
 }
 
 function isAtLeast(level: Level | undefined, least: Level): level is Level {
@@ -329,6 +341,7 @@ export class Verifier extends GroupVerifier {
     const knownEpoch = this.findKnownEpoch(finality.header.epoch);
     const { groupKey } = this.#getValidatorSet(knownEpoch);
     const claims = [buildThresholdClaim(finality, this.checkHeader(finality), groupKey)];
+    checkUnverifiedParts(finality);
     if (knownEpoch === finality.header.epoch) checkClaims(claims);
     else if (!verifyEquations(claims)) throw new UnknownEpochError(finality.header.epoch);
     this.#checkHeight(finality.header);

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { VerificationError, Verifier } from "../src/index.js";
 import { startBridge } from "./support/bridge.js";
-import { startEndpoints } from "./support/endpoints.js";
+import { serveJson, startEndpoints } from "./support/endpoints.js";
 import { LongChain } from "./support/long-chain.js";
 
 test("a first proof skips the handovers that keep the group key", async (context) => {
@@ -99,4 +99,21 @@ test("the bridge skips no handover with --require-every-handover", async (contex
   const bridge = await startBridge(context, chain.genesis, handler, ["--require-every-handover"]);
   while (!chain.requestedEpochs.includes(19))
     assert.equal(await Promise.race([bridge.exitCode, sleep(20, "running")]), "running");
+});
+
+test("a handover that another verifier would refuse is an invalid response", async (context) => {
+  for (const [lastEpoch, replacement] of [
+    [20, { signature: "00" }],
+    [20, { signers: "ff".repeat(100_000) }],
+    [9, { signature: new LongChain(1, []).buildProof(1).finality.preliminary.signature }],
+  ] as const) {
+    const chain = new LongChain(lastEpoch, []);
+    const proof = chain.buildProof(lastEpoch);
+    Object.assign(proof.finality.preliminary, replacement);
+    const handler: RequestListener = (request, response) =>
+      (request.url === `/v1/epochs/${lastEpoch}` ? serveJson(proof) : chain.handler)(request, response);
+    const { client } = await startEndpoints(context, [handler], { requestTimeoutMs: 60_000 }, chain.genesis);
+    await assert.rejects(client.getLatestFinality(), /preliminary\.sign/);
+    assert.equal(client.verifier.latestEpoch, 8);
+  }
 });

@@ -10,8 +10,8 @@ use clap::{Args, value_parser};
 use futures::future::select_all;
 use serde::Serialize;
 use tiercert_client::{
-    BlockReader, Client, EndpointError, Error, Failure, Finality, FollowEvent, Follower, Height, Level,
-    Served, Start, Transaction, VerifiedBlock,
+    BlockReader, Client, EndpointError, Epoch, Error, Failure, Finality, FollowEvent, Follower, Height,
+    Level, Served, Start, Transaction, VerifiedBlock,
 };
 
 use super::{arguments::ConnectionArguments, document::WithEpochs};
@@ -51,8 +51,8 @@ struct Subscription {
     level: Level,
     follower: Follower,
     printed_count: u64,
-    /// The latest epoch that the previous line needed.
-    printed_handover_count: usize,
+    /// The epochs of the previous line's header and of its saved certificate.
+    printed_epochs: [Epoch; 2],
     /// Each endpoint's latest failure since the last block.
     errors: BTreeMap<usize, EndpointError>,
 }
@@ -63,7 +63,7 @@ impl Subscription {
             level,
             follower: client.follow(level, start),
             printed_count: 0,
-            printed_handover_count: 0,
+            printed_epochs: [Epoch::ZERO; 2],
             errors: BTreeMap::new(),
         }
     }
@@ -183,8 +183,8 @@ fn print_block_json(
     let (finality, endpoint) = (&served.value, client.get_endpoints().get_url(served.endpoint_index));
     let transactions = block.map(|block| &block.transactions[..]);
     // The keys of 1,000 validators take 200 KB for each epoch, which is too much for every line.
-    let count = client.get_verifier().get_epoch_proofs(finality.get_latest_epoch()).len();
-    let is_new_epoch = std::mem::replace(&mut subscription.printed_handover_count, count) < count;
+    let epochs = [finality.header.get_epoch(), finality.get_latest_epoch()];
+    let is_new_epoch = std::mem::replace(&mut subscription.printed_epochs, epochs) != epochs;
     let output = Output { level: subscription.level, finality, transactions, endpoint };
     print_json(&WithEpochs::new(client, output, is_new_epoch.then_some(finality)))
 }

@@ -1,5 +1,7 @@
 //! The commands on a chain with several epochs, and on pruned endpoints.
 
+use std::sync::Arc;
+
 use serde_json::json;
 use tiercert_client::{
     Level,
@@ -36,6 +38,24 @@ fn watch_follows_every_handover() {
     assert_eq!(epoch_counts, [0, 0, 0, 1, 0, 0, 2, 0, 0, 3, 0, 0]);
     let text = workspace.run_command(&format!("{command} --all-levels")).expect_code(0).stdout;
     assert_eq!(text.matches("signers 5/7").count(), 18, "{text}");
+}
+
+#[test]
+fn watch_prints_the_handovers_for_each_epoch_below_a_later_saved_certificate() {
+    let chain = build_epoch_chain();
+    let saved = json!(chain.get_finality(12, Level::Saved))["saved"].take();
+    let behavior = Behavior::Tampering(Arc::new(move |_, value| {
+        if value.get("saved").is_some() {
+            value["saved"] = saved.clone();
+            value["saved"]["epoch"] = 3.into();
+        }
+    }));
+    let (workspace, _endpoints) = Workspace::start_cluster(&chain, [behavior]);
+    let lines = workspace
+        .run_command("watch --cluster . --from-height 1 --count 12 --level saved --json")
+        .parse_lines();
+    let epoch_counts = Vec::from_iter(lines.iter().map(|line| line["epochs"].as_array().map_or(0, Vec::len)));
+    assert_eq!(epoch_counts, [3, 0, 0, 3, 0, 0, 3, 0, 0, 3, 0, 0]);
 }
 
 #[test]

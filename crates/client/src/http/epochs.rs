@@ -27,6 +27,17 @@ fn select_epochs(known_epoch: Epoch, last_epoch: Epoch) -> Vec<Epoch> {
     (0..count).rev().map(|index| Epoch(last_epoch.0 - index * (distance / count))).collect()
 }
 
+/// `add_epoch` ignores the votes of a handover that it may skip to. Another verifier may need them, so they are checked if possible.
+fn add_download(verifier: &Verifier, proof: &EpochProof) -> Result<(), VerifyError> {
+    if proof.epoch > Verifier::LAST_SEQUENTIAL_EPOCH
+        && verifier.has_epoch(proof.epoch - 1)
+        && proof.finality.header.get_epoch() == proof.epoch - 1
+    {
+        verifier.verify_finality(&Finality { saved: None, ..proof.finality.clone() }, Level::Full)?;
+    }
+    verifier.add_epoch(proof)
+}
+
 impl Client {
     /// Verifies every handover up to `epoch`. All other methods load only the epochs that they need.
     pub async fn load_epochs(&self, epoch: Epoch) -> Result<(), Error> {
@@ -114,7 +125,7 @@ impl Client {
                 Some(proof) => proof,
                 None => self.fetch_epoch(index, epoch).await?,
             };
-            match verifier.add_epoch(&proof) {
+            match add_download(verifier, &proof) {
                 Err(VerifyError::UnknownEpoch(_)) => {
                     let epochs = select_epochs(verifier.find_known_epoch(epoch - 1), epoch - 1);
                     stack.push((epoch, Some(proof)));

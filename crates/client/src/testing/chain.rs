@@ -228,5 +228,6 @@ pub fn forge_handover(chain: &MockChain, epoch: u64) -> EpochProof {
     dealer = dealer.create_successor(4);
     let mut next = dealer.clone();
     (dealer.epoch, next.epoch) = (Epoch(epoch - 1), Epoch(epoch));
-    EpochStart::new(next.get_epoch_info(), &dealer.build_last_block(None, epoch, &[], &next)).to_proof()
+    let parent = (epoch > 1).then(|| &chain.blocks[epoch as usize - 2].0);
+    EpochStart::new(next.get_epoch_info(), &dealer.build_last_block(parent, epoch, &[], &next)).to_proof()
 }

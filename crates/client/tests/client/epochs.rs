@@ -238,9 +238,26 @@ async fn a_replaced_group_key_of_the_genesis_authenticates_no_earlier_epoch() {
     let (client, _endpoints) = start_endpoints(&chain, [Behavior::Honest], get_options());
     client.get_latest_finality(Level::Full).await.unwrap();
     let verifier = client.get_verifier();
-    for epoch in [9, 20, 29, 31, 1000] {
+    for epoch in [9, 20, 29, 31, 32] {
         assert!(verifier.add_epoch(&forge_handover(&chain, epoch)).is_err(), "{epoch}");
     }
     verifier.add_epoch(&chain.epochs[29].proof).unwrap();
     assert_eq!(client.get_finality(21, Level::Full).await.unwrap().value.header.epoch, 20);
+}
+
+#[tokio::test]
+async fn a_handover_that_another_verifier_would_refuse_is_an_invalid_response() {
+    let chain = build_long_epoch_chain(20, &[]);
+    let false_signature = json!(chain.epochs[0].proof.finality.preliminary.signature);
+    for (epoch, field, replacement) in
+        [(20, "signers", json!("ff".repeat(100_000))), (9, "signature", false_signature)]
+    {
+        let behavior = tamper_with(move |path, value| {
+            if path == format!("/v1/epochs/{epoch}") {
+                value["finality"]["preliminary"][field] = replacement.clone();
+            }
+        });
+        let (client, _endpoints) = start_endpoints(&chain, [behavior], get_options());
+        assert_invalid(client.get_finality(epoch + 1, Level::Full).await, &format!("epoch {epoch}:"));
+    }
 }

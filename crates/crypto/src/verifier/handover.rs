@@ -13,6 +13,20 @@ use tiercert_types::{Epoch, EpochProof, EpochStart, Finality, Hash, Level};
 use super::{GroupVerifier, Verifier, epochs::EpochTable};
 use crate::{Error, VerifyError, epoch_keys::EpochKeys};
 
+/// Bounds the bitmaps of an epoch whose size is unknown.
+const MAX_VALIDATOR_COUNT: usize = 1 << 16;
+
+/// A skip cannot verify these parts, but they are exported, so every verifier must be able to read them.
+fn check_unverified_parts(Finality { preliminary, full, .. }: &Finality) -> Result<(), VerifyError> {
+    let contributors = full.iter().map(|full| (Level::Full, &full.contributors));
+    for (level, bitmap) in contributors.chain([(Level::Preliminary, &preliminary.signers)]) {
+        if bitmap.as_bytes().len() > MAX_VALIDATOR_COUNT / 8 {
+            return Err(VerifyError::InvalidBitmap { level, validator_count: MAX_VALIDATOR_COUNT });
+        }
+    }
+    Ok(())
+}
+
 impl Verifier {
     /// The handovers up to this epoch are verified in sequence before any later one, so no endpoint can hide a new group
     /// key among them.
@@ -74,6 +88,7 @@ impl Verifier {
         let mut verified_proof = proof.clone();
         verified_proof.finality.saved = None;
         if self.may_skip_to(header.get_epoch()) {
+            check_unverified_parts(&verified_proof.finality)?;
             self.verify_threshold_signature(&verified_proof.finality)?;
         } else {
             self.verify_finality(&verified_proof.finality, Level::Full)?;
