@@ -38,6 +38,9 @@ Each is part of the wire protocol of 0.5.0.
 | Also no probes after a first timeout unless the view stalls, with a draft of the [failover budget](repetition-budget.md#a-second-attempt) | 18, with 12% steal time | 2,001 | 19.8 | 0.32 |
 | That without the draft, and with 8 mergers in a region | 16; 12 on tmpfs | 1,679; 1,916 | 19.1; 18.5 | 0.30; 0.26 |
 
+**The margin is thin.** On a machine of its own, 71d7a69c met the limits in ten of ten runs on 8 to 32 cores. It had 19.7 to 20.0 messages with all cores, and 20.0 to 20.5 on 12 or 16, with up to 0.48 handshakes in the runs that were read to two digits.
+05ca6137 had 19.3, and 20.5 to 20.7.
+
 **What failed.** The first version applied the changes whenever views were late or `hedge_us` had doubled, which slow links also cause. Four simulator tests with slow or cut links then failed,
 and were not traced. The changes now follow only the lateness of timers, which is their reason.
 

@@ -88,3 +88,5 @@ An unfinished change leaves availability unverified, and so the verdict inconclu
 
 The limits stay: 480 s for the change, and a p99 of 500 ms. If the change ends early, the quiet rounds after it flatter the p99 of the whole run, so the page and the manual give that of the change itself.
 All parts in sequence take 56 minutes, so the doubling needs machines of its own.
+
+**The question for the machines:** what are the figures of the release at full size? One machine cannot run 1,000 validators with real links, or at the peak. Three groups of the published 24 run the parts side by side, and each is given back when it ends.
