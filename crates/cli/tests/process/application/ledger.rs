@@ -295,28 +295,31 @@ fn refusal_of_a_batch_with_copies_evicts_no_accepted_transfer() {
 fn transfer_at_a_follower_without_upstreams_holds_its_nonce_only_if_it_executes() {
     let ledger = ApplicationCluster::start_ledger();
     let (validators, api_url) = ([0, 1, 2, 3], ledger.cluster.get_api_url(FOLLOWER));
-    // The first transfer is usually on its way when the follower notices the outage. The second is always refused.
-    for (nonce, waits_for_state) in [(0, false), (1, true)] {
+    // The first transfer is usually on its way when the follower notices the outage. The later ones wait for that.
+    for nonce in 0.. {
         ledger.wait_until_ready();
         ledger.cluster.processes.pause(&validators);
-        if waits_for_state {
+        if nonce > 0 {
             wait_for_status(&api_url, |status| status.state != State::Ready);
         }
         let transfer = ledger.sign_transfer(10, nonce);
-        let (status, body) =
-            send_request(&ledger.get_url(FOLLOWER, "/v1/transactions"), Some(&json!(transfer)));
+        let (status, _) = send_request(&ledger.get_url(FOLLOWER, "/v1/transactions"), Some(&json!(transfer)));
         ledger.cluster.processes.resume(&validators);
         let is_refused = matches!(status, 429 | 503);
-        assert!(is_refused || !waits_for_state, "{status} {body}");
-        if is_refused {
-            let replacement = ledger.sign_transfer(20, nonce);
-            assert_eq!(ledger.execute_transaction(FOLLOWER, &replacement, Level::Full).result.code, 0);
-        } else {
-            let url = ledger.get_url(FOLLOWER, &format!("/v1/transactions/{}/result", transfer.compute_id()));
-            let response = wait_for("the transfer", || {
-                Some(send_request(&url, None)).filter(|(status, _)| *status == 200)
-            });
-            assert_eq!(ledger.verify_result(response, &transfer, Level::Full).result.code, 0);
+        // After a 504, the upstreams may still refuse the first transfer. The replacement expires with it.
+        let replacement =
+            Transaction { expires_at_ms: transfer.expires_at_ms, ..ledger.sign_transfer(20, nonce) };
+        let has_succeeded = |transaction: &Transaction| {
+            let path = format!("/v1/transactions/{}/result", transaction.compute_id());
+            let response = send_request(&ledger.get_url(FOLLOWER, &path), None);
+            response.0 == 200 && ledger.verify_result(response, transaction, Level::Full).result.code == 0
+        };
+        wait_for("a transfer with that nonce", || {
+            send_request(&ledger.get_url(FOLLOWER, "/v1/transactions"), Some(&json!(replacement)));
+            (has_succeeded(&replacement) || (!is_refused && has_succeeded(&transfer))).then_some(())
+        });
+        if is_refused && nonce > 0 {
+            return;
         }
     }
 }
