@@ -134,7 +134,7 @@ export class Client {
   async queryApplication({ path, data, app_height, prove = false }: Query): Promise<Served<QueryResponse>> {
     this.#checkApplication();
     const query = { path, data: normalizeHex("data", data), app_height, prove };
-    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+    return this.#reader.endpoints.readAny((endpoint, signal) =>
       new ApplicationReader(this.#reader, endpoint, signal).fetchQueryResponse(query),
     );
   }
@@ -163,28 +163,28 @@ export class Client {
   /** Returns the proof of a recent transaction. Validators forget an id a minute after its expiry. */
   async getProof(id: string, level: Level = "full"): Promise<Served<TransactionProof>> {
     const normalizedId = normalizeHash("id", id);
-    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+    return this.#reader.endpoints.readAny((endpoint, signal) =>
       this.#reader.fetchProof(endpoint, normalizedId, level, signal),
     );
   }
 
   /** Returns the finality object of `height`, at `level` or higher. */
   getFinality(height: number, level: Level = "full"): Promise<Served<Finality>> {
-    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+    return this.#reader.endpoints.readAny((endpoint, signal) =>
       this.#reader.fetchFinality(endpoint, height, level, signal),
     );
   }
 
   /** Returns an endpoint's latest finality object. It is valid, but nothing proves that none is newer. */
   getLatestFinality(level: Level = "full"): Promise<Served<Finality>> {
-    return this.#reader.endpoints.requestAny((endpoint, signal) =>
+    return this.#reader.endpoints.readAny((endpoint, signal) =>
       this.#reader.fetchFinality(endpoint, "latest", level, signal),
     );
   }
 
   /** Returns the unverified status of the first endpoint of this chain that answers. */
   getStatus(): Promise<Served<Status>> {
-    return this.#reader.endpoints.requestAny(async (endpoint, signal) => {
+    return this.#reader.endpoints.readAny(async (endpoint, signal) => {
       const status = await endpoint.fetchJson<Status>("/v1/status", { signal });
       if (status?.chain_id != null) this.#reader.checkSameChain(status.chain_id);
       return status;

@@ -254,6 +254,11 @@ export class Endpoints {
     throw combineErrors(errors);
   }
 
+  /** Like `requestAny`, with a hedge: a faulty endpoint can chain slow requests for epochs to its answer. */
+  readAny<T>(request: (endpoint: Endpoint, signal: AbortSignal) => Promise<T>): Promise<Served<T>> {
+    return this.requestAny(request, { hedgeMs: this.#timing.downloadHedgeMs });
+  }
+
   /**
    * The one failover rule of what a reader needs for every block: bodies, ranges and results. The next request starts
    * elsewhere if the endpoint is slower than the chain, or has lost a race.

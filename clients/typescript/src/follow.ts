@@ -5,7 +5,14 @@
 
 import { Attempt, sleep, yieldToEventLoop } from "./attempt.js";
 import { check, computeBlockHash, normalizeHash } from "./encoding.js";
-import { combineErrors, isPruned, MAX_REFUSAL_DELAY_MS, RETRY_DELAY_MS, type Served } from "./endpoints.js";
+import {
+  combineErrors,
+  FrozenError,
+  isPruned,
+  MAX_REFUSAL_DELAY_MS,
+  RETRY_DELAY_MS,
+  type Served,
+} from "./endpoints.js";
 import type { Endpoint } from "./http.js";
 import { LagMonitor } from "./lag.js";
 import { isTransientRefusal } from "./overload.js";
@@ -30,6 +37,8 @@ const MAX_BATCH_LENGTH = 8;
 /** This many refusals in a row cause the usual pause. Each further one doubles it, until all endpoints take the next time. */
 const PROMPT_RECONNECT_COUNT = 3;
 const REFUSAL_CYCLE_MS = 4000;
+/** Each endpoint that is asked beside a slow download of handovers downloads them too, over the same link. */
+const MAX_EPOCH_COMPETITOR_COUNT = 2;
 /** In a late chain, a stream that has only heartbeats ends after this many timeouts, or with another endpoint's proof. */
 const LATE_TIMEOUT_FACTOR = 8;
 
@@ -126,10 +135,13 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
         for (let segment = segments.shift(); segment; segment = segments.shift()) {
           try {
             const certified = coverage === "each" ? segment : segment.slice(-1);
-            await reader.epochLoader.loadKeys(endpoint, certified, level, attempt.signal);
+            const loading = reader.epochLoader.loadKeys(endpoint, certified, level, attempt.signal);
+            // A faulty endpoint can claim a distant epoch, and serve each level of the search slowly.
+            const competitors = others.slice(0, MAX_EPOCH_COMPETITOR_COUNT);
+            await lagMonitor.rejectIfBehind(loading, nextHeight ?? 1, competitors, timing.downloadHedgeMs);
             segment = checkSegment(reader, segment, coverage, level, nextHeight);
           } catch (error) {
-            if (coverage === "last" || segment.length === 1) throw error;
+            if (coverage === "last" || segment.length === 1 || error instanceof FrozenError) throw error;
             // The objects before the invalid one are still delivered.
             segments.unshift(...segment.map((finality) => [finality]));
             continue;

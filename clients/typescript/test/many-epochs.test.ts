@@ -4,10 +4,18 @@ import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { VerificationError, Verifier } from "../src/index.js";
+import { type Finality, VerificationError, Verifier } from "../src/index.js";
 import { startBridge } from "./support/bridge.js";
 import { serveJson, startEndpoints } from "./support/endpoints.js";
 import { LongChain } from "./support/long-chain.js";
+
+/** Serves `finality` as the latest, and as a stream's only event. */
+function serveFinality(finality: Finality, serveEpoch: RequestListener): RequestListener {
+  return (request, response) => {
+    if (request.url?.includes("/stream")) return void response.write(`data: ${JSON.stringify(finality)}\n\n`);
+    (request.url?.includes("/epochs/") ? serveEpoch : serveJson(finality))(request, response);
+  };
+}
 
 test("a first proof skips the handovers that keep the group key", async (context) => {
   for (const [newKeyEpochs, maxRequestCount] of [
@@ -91,11 +99,7 @@ test("a replaced group key of the genesis authenticates no earlier epoch", async
 
 test("the bridge skips no handover with --require-every-handover", async (context) => {
   const chain = new LongChain(20, []);
-  const { finality } = chain.buildProof(21, 1);
-  const handler: RequestListener = (request, response) =>
-    request.url?.includes("/stream")
-      ? void response.write(`data: ${JSON.stringify(finality)}\n\n`)
-      : chain.handler(request, response);
+  const handler = serveFinality(chain.buildProof(21, 1).finality, chain.handler);
   const bridge = await startBridge(context, chain.genesis, handler, ["--require-every-handover"]);
   while (!chain.requestedEpochs.includes(19))
     assert.equal(await Promise.race([bridge.exitCode, sleep(20, "running")]), "running");
@@ -115,5 +119,28 @@ test("a handover that another verifier would refuse is an invalid response", asy
     const { client } = await startEndpoints(context, [handler], { requestTimeoutMs: 60_000 }, chain.genesis);
     await assert.rejects(client.getLatestFinality(), /preliminary\.sign/);
     assert.equal(client.verifier.latestEpoch, 8);
+  }
+});
+
+test("reads and streams leave an endpoint that prolongs the search for a false epoch", async (context) => {
+  const startTimer = globalThis.setTimeout;
+  // Only the hedge takes about 2.5 times the request timeout of 60 s.
+  context.mock.method(globalThis, "setTimeout", (callback: () => void, delayMs: number, ...parameters: []) =>
+    startTimer(callback, delayMs > 120_000 && delayMs < 200_000 ? 50 : delayMs, ...parameters),
+  );
+  const chain = new LongChain(0, []);
+  const liar = serveFinality(chain.buildProof(2 ** 53 - 1, 1).finality, () => {});
+  const correct = serveFinality(chain.buildProof(1).finality, chain.handler);
+  for (const isStream of [false, true]) {
+    const { client, endpoints, errors } = await startEndpoints(context, [liar, correct], {}, chain.genesis);
+    const controller = new AbortController();
+    context.after(() => controller.abort());
+    const stream = client.follow({ fromHeight: 1, signal: controller.signal });
+    const served = isStream ? (await stream.next()).value : await client.getLatestFinality();
+    assert.equal(served?.endpoint, endpoints[1]);
+    assert.deepEqual(
+      errors.filter((error) => !error.includes("no block, while")),
+      [],
+    );
   }
 });
