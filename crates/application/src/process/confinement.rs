@@ -164,7 +164,8 @@ fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<Path
 fn list_named_paths(words: &[String], protected: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
     let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
     // A word may be a shell script.
-    let parts = parts.flat_map(|part| part.split([';', '&', '|', '"', '\'', '\n']).chain([part]));
+    let is_separator = |character: char| character.is_ascii_whitespace() || ";&|<>()`\"'".contains(character);
+    let parts = parts.flat_map(|part| part.split(is_separator).chain([part]));
     let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
     let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
     let mut pending = Vec::from_iter(paths.iter().flat_map(|path| path.ancestors()).filter_map(locate));
@@ -412,7 +413,9 @@ mod tests {
     fn empty_directory_beside_the_nodes_is_private_unless_the_command_names_it() {
         assert!(!can_read_later_file("etc/empty/control.token", "state"));
         assert!(can_read_later_file("etc/empty/cache", "etc/empty"));
-        assert!(can_read_later_file("etc/empty/cache", "etc/empty; exec application"));
+        for suffix in ["; exec application", ">&2", "<&0", ")", "`", "\tname"] {
+            assert!(can_read_later_file("etc/empty/cache", &format!("etc/empty{suffix}")), "{suffix}");
+        }
     }
 
     #[test]
