@@ -1,13 +1,13 @@
 //! `tiercert verify`. A file that is no proof at all is bad input (2), and a defective proof is a failure (1).
 
-use std::path::PathBuf;
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 use tiercert_client::{
-    Client, EpochProof, ExecutionProof, Finality, GroupVerifier, Hash, Height, Level, ResultProof,
+    Client, Epoch, EpochProof, ExecutionProof, Finality, GroupVerifier, Hash, Height, Level, ResultProof,
     SUCCESS_CODE, TransactionProof, VerifiedBlock, Verifier, VerifyError,
 };
 use tiercert_types::{PublicKey, compute_transaction_id};
@@ -52,11 +52,21 @@ pub struct Arguments {
     /// Accept only a result proof with code 0. A transaction that is merely included may have failed.
     #[arg(long)]
     result: bool,
-    /// Print the verdict as JSON, also for an invalid proof.
+    /// Print the verdict as JSON, also for an invalid proof. If a download fails, "valid" is null.
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+}
+
+/// It leaves open whether the proof is valid.
+#[derive(Debug)]
+struct DownloadFailure(Epoch);
+
+impl fmt::Display for DownloadFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "cannot download the handovers up to its epoch {}, or their keys", self.0)
+    }
 }
 
 enum TrustRoot {
@@ -105,9 +115,7 @@ impl TrustRoot {
         }
         let epoch = finality.get_latest_epoch();
         if let Self::Client(client) = self {
-            return (client.load_keys(finality, least).await).with_context(|| {
-                format!("cannot download the handovers up to its epoch {epoch}, or their keys")
-            });
+            return client.load_keys(finality, least).await.context(DownloadFailure(epoch));
         }
         ensure!(
             verifier.has_epoch(epoch) && verifier.has_epoch(finality.header.get_epoch()),
@@ -224,11 +232,15 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             print_line(format!("valid at level {level}: {prefix}block {block_hash} at height {height}"))
         }
         Err(error) => {
+            let (valid, summary) = match error.is::<DownloadFailure>() {
+                true => (None, "cannot verify the proof"),
+                false => (Some(false), "invalid proof"),
+            };
             if arguments.json {
                 // The exit status must report the invalid proof even if standard output is closed.
-                let _ = print_json(&json!({ "valid": false, "error": format!("{error:#}") }));
+                let _ = print_json(&json!({ "valid": valid, "error": format!("{error:#}") }));
             }
-            Err(anyhow!("invalid proof: {error:#}"))
+            Err(anyhow!("{summary}: {error:#}"))
         }
     }
 }

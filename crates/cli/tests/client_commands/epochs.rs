@@ -114,3 +114,13 @@ fn commands_that_require_every_handover_skip_none() {
     forged["epochs"] = complete["epochs"].take();
     workspace.verify_proof(&forged, "--require-every-handover").expect_error(1, "epoch 20");
 }
+
+#[test]
+fn verify_gives_no_verdict_if_the_download_of_a_handover_fails() {
+    let chain = build_epoch_chain();
+    let (workspace, _endpoints) =
+        Workspace::start_cluster(&chain, [Behavior::Tampering(Arc::new(|_, value| *value = json!({})))]);
+    let output = workspace.verify_proof(&json!(chain.get_finality(7, Level::Full)), "--cluster . --json");
+    assert!(output.stdout.contains(r#""valid":null"#), "{}", output.stdout);
+    output.expect_error(1, "cannot verify the proof");
+}

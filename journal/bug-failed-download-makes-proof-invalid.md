@@ -1,0 +1,9 @@
+# `verify --endpoint` called a valid proof invalid if a download failed
+
+**Found by** an independent test, by a model, from reading.
+
+**Cause.** Every error after the parsing of the file became `"valid": false` and "invalid proof".
+
+**Fix.** A failed download of handovers or keys prints `"valid": null` and "cannot verify the proof". The exit status stays 1.
+
+**Test.** `verify_gives_no_verdict_if_the_download_of_a_handover_fails`.
