@@ -103,6 +103,8 @@ Bugs:
 - [change-hands-over-to-hung-applications](bug-change-hands-over-to-hung-applications.md)
 - [damaged-block-at-handover-loses-share](bug-damaged-block-at-handover-loses-share.md)
 - [damaged-share-lost-at-forced-handover](bug-damaged-share-lost-at-forced-handover.md)
+- [dkg-checks-directory-late](bug-dkg-checks-directory-late.md)
+- [dkg-misjudges-who-has-the-result](bug-dkg-misjudges-who-has-the-result.md)
 - [dkg-roster-order-depends-on-locale](bug-dkg-roster-order-depends-on-locale.md)
 - [empty-disks-stay-in-first-epoch](bug-empty-disks-stay-in-first-epoch.md)
 - [erased-vote-key-stays-in-memory](bug-erased-vote-key-stays-in-memory.md)
@@ -113,10 +115,12 @@ Bugs:
 - [leaver-cannot-restart-after-manual-erasure](bug-leaver-cannot-restart-after-manual-erasure.md)
 - [leaver-erases-replacement-keys](bug-leaver-erases-replacement-keys.md)
 - [leaver-forgotten-after-16-epochs](bug-leaver-forgotten-after-16-epochs.md)
+- [leaver-keeps-key-without-peers](bug-leaver-keeps-key-without-peers.md)
 - [leaver-keeps-old-staleness-bound](bug-leaver-keeps-old-staleness-bound.md)
 - [leaver-tries-only-four-peers](bug-leaver-tries-only-four-peers.md)
 - [lost-log-reported-as-unconfirmed](bug-lost-log-reported-as-unconfirmed.md)
 - [propose-reverts-edited-parameters](bug-propose-reverts-edited-parameters.md)
+- [propose-writes-ended-epoch](bug-propose-writes-ended-epoch.md)
 - [proxy-variable-blocks-dkg](bug-proxy-variable-blocks-dkg.md)
 - [replaced-approval-starts-change](bug-replaced-approval-starts-change.md)
 - [transport-key-change-never-ends](bug-transport-key-change-never-ends.md)
@@ -158,6 +162,7 @@ Bugs:
 - [large-results-are-never-fetched](bug-large-results-are-never-fetched.md)
 - [leaver-reorders-shared-transactions](bug-leaver-reorders-shared-transactions.md)
 - [leaver-reorders-transactions](bug-leaver-reorders-transactions.md)
+- [leaver-says-query-a-follower](bug-leaver-says-query-a-follower.md)
 - [ledger-refuses-minimal-genesis](bug-ledger-refuses-minimal-genesis.md)
 - [ledger-refuses-quoted-balance](bug-ledger-refuses-quoted-balance.md)
 - [named-empty-directory-is-denied](bug-named-empty-directory-is-denied.md)
@@ -171,6 +176,7 @@ Bugs:
 - [rejected-entry-disables-resend-order](bug-rejected-entry-disables-resend-order.md)
 - [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
 - [results-fill-key-directory](bug-results-fill-key-directory.md)
+- [script-operators-hide-named-file](bug-script-operators-hide-named-file.md)
 - [second-level-follower-blocks-client](bug-second-level-follower-blocks-client.md)
 - [slow-clock-rejects-next-nonce](bug-slow-clock-rejects-next-nonce.md)
 - [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
@@ -321,6 +327,7 @@ Bugs:
 - [drain-counts-healthy-attesters-as-absent](bug-drain-counts-healthy-attesters-as-absent.md)
 - [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
 - [drain-misses-results-at-long-interval](bug-drain-misses-results-at-long-interval.md)
+- [drain-of-old-follower-claims-refusal](bug-drain-of-old-follower-claims-refusal.md)
 - [drain-repeats-old-result](bug-drain-repeats-old-result.md)
 - [drain-timeout-uses-genesis-delay](bug-drain-timeout-uses-genesis-delay.md)
 - [drained-leaver-loses-transactions](bug-drained-leaver-loses-transactions.md)
@@ -339,6 +346,7 @@ Bugs:
 - [margin-ignores-links](bug-margin-ignores-links.md)
 - [margin-ignores-slow-path](bug-margin-ignores-slow-path.md)
 - [margin-misses-irregular-syncs](bug-margin-misses-irregular-syncs.md)
+- [misleading-margin-lines](bug-misleading-margin-lines.md)
 - [negative-margin-while-ready](bug-negative-margin-while-ready.md)
 - [non-voter-counts-as-fast-disk](bug-non-voter-counts-as-fast-disk.md)
 - [pending-change-halts-after-drain](bug-pending-change-halts-after-drain.md)
@@ -481,6 +489,7 @@ Bugs:
 - [thread-limit-aborts-validator](bug-thread-limit-aborts-validator.md)
 - [unit-prevents-key-erasure](bug-unit-prevents-key-erasure.md)
 - [unreachable-addresses-pass-attestation](bug-unreachable-addresses-pass-attestation.md)
+- [upgrade-steps-omit-directories](bug-upgrade-steps-omit-directories.md)
 - [wrong-clock-alert-never-fires](bug-wrong-clock-alert-never-fires.md)
 
 ## HTTP API
@@ -511,6 +520,7 @@ Bugs:
 - [http2-stream-only-heartbeats](bug-http2-stream-only-heartbeats.md)
 - [http2-upgrade-request-closes-connection](bug-http2-upgrade-request-closes-connection.md)
 - [light-client-refused](bug-light-client-refused.md): a client that held no memory got 429
+- [lookup-races-index-eviction](bug-lookup-races-index-eviction.md)
 - [mass-resume-lag](bug-mass-resume-lag.md): subscribers that resumed together never caught up
 - [one-address-holds-all-connections](bug-one-address-holds-all-connections.md)
 - [one-batch-blocks-submissions](bug-one-batch-blocks-submissions.md)
@@ -539,11 +549,15 @@ Bugs:
 - [compact-genesis-endpoint-sets-timeouts](bug-compact-genesis-endpoint-sets-timeouts.md)
 - [compact-genesis-forged-group-key](bug-compact-genesis-forged-group-key.md)
 - [downloads-stay-in-slow-start](bug-downloads-stay-in-slow-start.md)
+- [early-wait-end-multiplies-submissions](bug-early-wait-end-multiplies-submissions.md)
+- [failed-download-makes-proof-invalid](bug-failed-download-makes-proof-invalid.md)
+- [false-epoch-stalls-typescript](bug-false-epoch-stalls-typescript.md)
 - [false-rejection-ends-submission](bug-false-rejection-ends-submission.md)
 - [frozen-endpoint-blocks-retries](bug-frozen-endpoint-blocks-retries.md)
 - [hidden-tab-follow-stalls](bug-hidden-tab-follow-stalls.md)
 - [https-watch-flow-control-deadlock](bug-https-watch-flow-control-deadlock.md)
 - [large-result-is-unprovable](bug-large-result-is-unprovable.md)
+- [liar-corrupts-exported-handover](bug-liar-corrupts-exported-handover.md)
 - [outcome-fails-behind-load-balancer](bug-outcome-fails-behind-load-balancer.md)
 - [outcome-fails-behind-rate-limit](bug-outcome-fails-behind-rate-limit.md)
 - [outcome-ignores-frozen-failover](bug-outcome-ignores-frozen-failover.md)
@@ -574,7 +588,9 @@ Bugs:
 - [typescript-stalled-body-hang](bug-typescript-stalled-body-hang.md)
 - [typescript-submit-never-leaves-slow-liar](bug-typescript-submit-never-leaves-slow-liar.md)
 - [typescript-unverified-fields](bug-typescript-unverified-fields.md)
+- [verify-refuses-epoch-array](bug-verify-refuses-epoch-array.md)
 - [watch-never-connects-with-slow-dns](bug-watch-never-connects-with-slow-dns.md)
+- [watch-omits-handovers](bug-watch-omits-handovers.md)
 
 ## Bridge example
 
@@ -644,6 +660,7 @@ Bugs:
 - [merge-counts-history-copies-twice](bug-merge-counts-history-copies-twice.md)
 - [merge-mixes-builds](bug-merge-mixes-builds.md)
 - [merge-passes-unverified-promise](bug-merge-passes-unverified-promise.md)
+- [named-sender-has-one-endpoint](bug-named-sender-has-one-endpoint.md)
 - [old-curve-survives-report](bug-old-curve-survives-report.md)
 - [outage-at-end-hides-disagreeing-applications](bug-outage-at-end-hides-disagreeing-applications.md)
 - [own-sigterm-is-unexpected-exit](bug-own-sigterm-is-unexpected-exit.md)
@@ -707,8 +724,10 @@ Bugs:
 - [cost-of-the-safety-fixes](cost-of-the-safety-fixes.md): what the safety fixes cost together
 - [independent-check-8](independent-check-8.md): eighth independent check
 - [random-procedures](random-procedures.md)
+- [manual-contradictions](manual-contradictions.md)
 
 Bugs:
 
 - [follower-test-listens-on-port-9](bug-follower-test-listens-on-port-9.md)
+- [mock-crash-keeps-backlog](bug-mock-crash-keeps-backlog.md)
 - [restart-test-finds-its-port-in-use](bug-restart-test-finds-its-port-in-use.md)

@@ -9,7 +9,7 @@ although any t correct, connected validators should make progress. A mesh or a s
 region. A collector passes no vote on, so progress is certain only if one validator reaches t-1 others directly. Otherwise it depends on the regions: with 0, 1, 2, 0, 1, 2, 0 no block is saved in
 300 s, with 0, 0, 0, 1, 1, 2, 2 there are 347, and a mesh saves 600 with either. A ring of five halts too.
 
-**Promise.** The brief demands a halt without a quorum, and no progress on a line. The documents promise it for "t connected, correct validators", and P5 counts links through others, so this is a bug.
+**Promise.** The requirements demand a halt without a quorum, and no progress on a line. The documents promise it for "t connected, correct validators", and P5 counts links through others, so this is a bug.
 
 **Fix.** Relaying votes would not suffice: shares, merge requests, nonces and surveys need direct links too, so no validator would become ready. `routing.rs` therefore carries any message.
 After 6 s without a saved block, each of up to 16 validators asks its peers for their routes every 2.2 s. While those lead to a quorum and its direct links do not, it sends a

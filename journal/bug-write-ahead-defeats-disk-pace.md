@@ -1,6 +1,6 @@
 # Writing batches ahead hid a slow disk from the lanes
 
-**Found by** a tester, with four validators of which one was stopped and one had a disk of 4 MB a second, under twice that load.
+**Found by** a tester, a model, with four validators of which one was stopped and one had a disk of 4 MB a second, under twice that load.
 
 **Symptom.** 50 to 68 of 81 heights were saved in 40 s, with gaps of up to 3.5 s. Before [batches were written ahead](batches-written-ahead.md) it was 78 to 81. No data was lost.
 

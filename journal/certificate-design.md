@@ -19,4 +19,4 @@ share on the same statement. The first forms the preliminary certificate, the se
 tier costs no further wide-area hop. The tier order is enforced by the verifier, which demands the preliminary
 certificate beside the full one. A verifier with the group key alone is safe too: t shares imply t commit votes.
 
-The figures on other systems are their authors', as collected in the survey that came with the brief.
+The figures on other systems are their authors', as collected in a survey that was supplied with the project's requirements.
