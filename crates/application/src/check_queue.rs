@@ -1,7 +1,8 @@
 //! Owns each request from its arrival until all its transactions have a result, whatever becomes of its client.
 //!
 //! Clients take turns at CheckTx. The transactions of one client are checked and forwarded in their order of arrival,
-//! and a refusal also applies to all its later ones that wait, since those may depend on it, as by a nonce.
+//! and a refusal also applies to all its later ones that wait, since those may depend on it, as by a nonce. If the client
+//! is a follower, a failure at this node's upstreams applies only to those of the same [`SenderId`].
 //!
 //! A transaction with too much gas stays in the check state until the next Commit, so no later check of its client is
 //! accepted before that. Those form a *survey* instead, which finds the other such transactions in the same pause.
@@ -18,7 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     error::{CheckError, RequestError},
-    interface::{ApplicationBlock, Origin},
+    interface::{ApplicationBlock, Origin, SenderId},
     mempool::{Mempool, Usage},
     request::{Part, Request, SubmissionResult},
 };
@@ -301,7 +302,26 @@ impl CheckQueue {
     /// Refuses what the client's requests from `first_index` on have not forwarded.
     fn refuse_requests(&mut self, client_id: ClientId, first_index: usize, refusal: &SubmissionResult) {
         let Some(client) = self.clients.get_mut(&client_id) else { return };
-        for mut request in client.requests.split_off(first_index) {
+        let requests = client.requests.split_off(first_index);
+        self.refuse_removed(client_id, requests, refusal);
+    }
+
+    /// Refuses what the client's requests of `sender` have not forwarded.
+    fn refuse_sender(&mut self, client_id: ClientId, sender: SenderId, refusal: &SubmissionResult) {
+        let Some(client) = self.clients.get_mut(&client_id) else { return };
+        let requests;
+        (requests, client.requests) = client.requests.drain(..).partition(|request| request.sender == sender);
+        self.refuse_removed(client_id, requests, refusal);
+    }
+
+    /// Takes `requests` that the caller has removed from the client.
+    fn refuse_removed(
+        &mut self,
+        client_id: ClientId,
+        requests: VecDeque<Request>,
+        refusal: &SubmissionResult,
+    ) {
+        for mut request in requests {
             request.refuse_unforwarded(refusal, &mut self.mempool);
             self.retire_request(request);
         }
@@ -348,11 +368,12 @@ impl CheckQueue {
         let mut retired = self.forwarded.remove(&request_number);
         let request =
             retired.as_mut().or_else(|| self.clients.get_mut(&client_id)?.find_request(request_number));
-        let removed_ids = request.expect("a part has a request").record_outcomes(outcomes, &mut self.mempool);
+        let request = request.expect("a part has a request");
+        let (sender, removed_ids) = (request.sender, request.record_outcomes(outcomes, &mut self.mempool));
         retired.into_iter().for_each(|request| self.retire_request(request));
         match outcomes.iter().find(|outcome| matches!(outcome, Outcome::Refused(_))) {
-            Some(Outcome::Refused(Refusal::Rejected)) => {
-                self.refuse_requests(client_id, 0, &Ok(Outcome::Refused(Refusal::NoUpstream)))
+            Some(Outcome::Refused(Refusal::Rejected | Refusal::NoUpstream)) => {
+                self.refuse_sender(client_id, sender, &Ok(Outcome::Refused(Refusal::NoUpstream)))
             }
             Some(&refusal) => self.refuse_requests(client_id, 0, &Ok(refusal)),
             None => self.forward_requests(client_id, false),

@@ -107,3 +107,25 @@ pub const STRICT_TOKEN: &str = "strict";
 pub fn is_strict_batch(via: &[u8]) -> bool {
     via.split(|&byte| byte == b',').any(|token| token.trim_ascii() == STRICT_TOKEN.as_bytes())
 }
+
+const SENDER_PREFIX: &str = "sender=";
+
+/// In `tiercert-via`, it names the stream of a follower that a batch belongs to. An upstream need not keep the order between
+/// the senders of one client. A client can forge it, so it must give no capacity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SenderId(pub u64);
+
+impl SenderId {
+    /// Returns the default if `via` has no valid token.
+    pub fn parse_header(via: &[u8]) -> Self {
+        let parse_token = |token: &[u8]| {
+            let digits = str::from_utf8(token.trim_ascii()).ok()?.strip_prefix(SENDER_PREFIX)?;
+            u64::from_str_radix(digits, 16).ok()
+        };
+        Self(via.split(|&byte| byte == b',').find_map(parse_token).unwrap_or_default())
+    }
+
+    pub fn format_token(self) -> String {
+        format!("{SENDER_PREFIX}{:x}", self.0)
+    }
+}

@@ -41,7 +41,7 @@ pub use error::{CheckError, RequestError, ResultsError};
 pub use genesis::{ApplicationGenesis, GenesisError};
 pub use handle::{Application, CertifiedResults};
 pub use interface::{
-    ApplicationBlock, Node, Options, Origin, Progress, ReadError, STRICT_TOKEN, is_strict_batch,
+    ApplicationBlock, Node, Options, Origin, Progress, ReadError, STRICT_TOKEN, SenderId, is_strict_batch,
 };
 pub use process::{ApplicationCommand, CommandError, Confinement};
 pub use request::SubmissionResult;

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     error::{CheckError, RequestError},
-    interface::{Origin, is_strict_batch},
+    interface::{Origin, SenderId, is_strict_batch},
     mempool::{Mempool, RequiredState},
 };
 
@@ -31,6 +31,8 @@ pub(crate) struct Request {
     /// It grows with the time of arrival.
     pub number: u64,
     pub origin: Origin,
+    /// That of `origin`.
+    pub sender: SenderId,
     pub required_state: RequiredState,
     pub arrival_time: Instant,
     /// The length of the texts in `results`.
@@ -67,6 +69,7 @@ impl Request {
     ) -> Self {
         Self {
             number,
+            sender: SenderId::parse_header(&origin.via),
             origin,
             required_state,
             arrival_time: Instant::now(),

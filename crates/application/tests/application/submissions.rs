@@ -3,7 +3,7 @@
 use std::{sync::mpsc, thread, time::Duration};
 
 use tiercert_application::{
-    CheckError, Origin, RequestError, STRICT_TOKEN, SubmissionResult,
+    CheckError, Origin, RequestError, STRICT_TOKEN, SenderId, SubmissionResult,
     testing::{BLOCK_INTERVAL_MS, GENESIS_TIME_MS, PoolRequest, TestNode, create_transaction, run_future},
 };
 use tiercert_types::{
@@ -222,6 +222,36 @@ fn strict_batch_ends_at_a_rejection_and_at_too_much_gas() {
         let is_expected =
             matches!(results[..], [Ok(Accepted), Err(_), Err(CheckError::Request(RequestError::NotReady))]);
         assert!(is_expected, "{results:?}");
+    }
+}
+
+#[test]
+fn failure_at_the_upstreams_refuses_only_the_waiting_requests_of_the_same_sender() {
+    for refusal in [Refusal::Rejected, Refusal::NoUpstream] {
+        let (node, mock) = start_node();
+        let pool = Pool::attach(&node);
+        let start_sender_request = |sender, payload| {
+            let transaction = create_transaction(payload);
+            let submission = Submission { id: transaction.compute_id(), transaction, gas_wanted: 0 };
+            let origin = Origin { via: SenderId(sender).format_token().into(), ..Origin::default() };
+            node.application.submit_transactions(
+                vec![submission],
+                origin,
+                GENESIS_TIME_MS + BLOCK_INTERVAL_MS,
+            )
+        };
+        let first = start_sender_request(1, "free first");
+        let reply = pool.expect_part(&["free first"]);
+        // The rejection of this nonce pauses the client until the next block.
+        let second = start_sender_request(1, "7");
+        mock.wait_for_call("New 7");
+        let other = start_sender_request(2, "free other");
+        reply.send(vec![Refused(refusal)]).unwrap();
+        assert_eq!(wait_for_results(first), [Ok(Refused(refusal))]);
+        assert_eq!(wait_for_results(second), [Ok(Refused(Refusal::NoUpstream))]);
+        store_block(&node, &[]);
+        pool.answer_part(&["free other"], &[Accepted]);
+        assert_eq!(wait_for_results(other), [Ok(Accepted)]);
     }
 }
 

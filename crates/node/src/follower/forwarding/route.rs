@@ -1,6 +1,6 @@
 //! The followers through which a submission has passed, as the header `tiercert-via` lists them.
 
-use tiercert_application::STRICT_TOKEN;
+use tiercert_application::{STRICT_TOKEN, SenderId};
 
 /// A follower refuses a submission that has passed this many others.
 const MAX_HOP_COUNT: usize = 8;
@@ -25,8 +25,9 @@ impl Route {
     }
 
     /// Returns the header that the follower `own_id` sends.
-    pub fn format_header(&self, own_id: u64, is_strict: bool) -> String {
+    pub fn format_header(&self, own_id: u64, sender: SenderId, is_strict: bool) -> String {
         let ids = self.ids.iter().chain([&own_id]).map(|id| format!("{id:x}"));
-        Vec::from_iter(ids.chain(is_strict.then(|| STRICT_TOKEN.into()))).join(",")
+        Vec::from_iter(ids.chain([sender.format_token()]).chain(is_strict.then(|| STRICT_TOKEN.into())))
+            .join(",")
     }
 }

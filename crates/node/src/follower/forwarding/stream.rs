@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -126,6 +127,8 @@ pub struct Stream {
     answered_at: Instant,
     /// The entries of the batch that awaits its answer.
     open_batch: Vec<EntryId>,
+    /// The memory of those entries.
+    pub open_bytes: usize,
     /// Whether that batch asks the upstream to end it at a rejection.
     pub is_strict: bool,
     /// Whether the last batch has failed without a rejection, which is how a follower of release 0.5.0 may report one.
@@ -158,6 +161,7 @@ impl Stream {
             answered_id: 0,
             answered_at: context.now,
             open_batch: Vec::new(),
+            open_bytes: 0,
             is_strict: false,
             needs_strict_batch: false,
             next_upstream: None,
@@ -178,6 +182,16 @@ impl Stream {
 
     pub fn find_entry_id(&self, id: &Hash) -> Option<EntryId> {
         self.entry_ids.get(id).copied()
+    }
+
+    pub fn has_entry_in(&self, entry_ids: &RangeInclusive<EntryId>) -> bool {
+        let index = self.slots.partition_point(|slot| slot.entry_id < *entry_ids.start());
+        self.slots.get(index).is_some_and(|slot| entry_ids.contains(&slot.entry_id))
+    }
+
+    /// It is least for the stream in which a new request is expected to wait least.
+    pub fn get_backlog(&self) -> impl Ord + use<> {
+        (self.failure_count, self.requests.len())
     }
 
     pub fn is_finished(&self) -> bool {
@@ -376,6 +390,8 @@ impl Stream {
         let transactions: Vec<_>;
         (self.open_batch, transactions) =
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
+        let slots = self.slots.range(first_index..).take(transactions.len());
+        self.open_bytes = slots.map(|slot| get_memory_bytes(&slot.entry)).sum();
         self.is_strict = is_strict;
         Some((self.upstream, transactions))
     }
@@ -418,6 +434,7 @@ impl Stream {
     pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
+        self.open_bytes = 0;
         self.record_answers(&entry_ids, answers, context);
         // The upstream has passed an unknown entry on if it has accepted a later one.
         let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);

@@ -1,4 +1,5 @@
 mod rejections;
+mod senders;
 
 use std::ops::Range;
 
@@ -218,7 +219,7 @@ fn transactions_of_the_validator_precede_those_of_the_follower_on_every_route() 
     fixture.submit(2..3);
     fixture.submit_from(CLIENT, "b", 3..4);
     assert_eq!(fixture.expect_batch(0, &[0, 1, 2]).key.client, CLIENT);
-    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a,strict");
+    assert_eq!(fixture.expect_batch(0, &[0, 1, 3]).via, "b,a,sender=1,strict");
 }
 
 #[test]
@@ -244,7 +245,7 @@ fn submission_that_returns_or_has_passed_8_followers_is_refused() {
         assert_eq!(fixture.submit_from(CLIENT, via, 0..1).try_recv().unwrap(), [NO_UPSTREAM]);
     }
     fixture.submit_from(CLIENT, "1,2,3,4,5,6,7", 0..1);
-    assert_eq!(fixture.expect_batch(0, &[0]).via, "1,2,3,4,5,6,7,a,strict");
+    assert_eq!(fixture.expect_batch(0, &[0]).via, "1,2,3,4,5,6,7,a,sender=1,strict");
 }
 
 #[test]
