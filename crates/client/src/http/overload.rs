@@ -75,17 +75,18 @@ impl Overloads {
             .is_some_and(|time| time.elapsed() < duration)
     }
 
-    /// Returns the one of `candidates` whose refusal is the oldest, so that endpoints which lie hide no other for long.
+    /// Returns one of the `candidates` without a current refusal of `kind`. Its last refusal of any kind is the oldest, so
+    /// endpoints that refuse take turns, and hide no other for long.
     pub fn select_endpoint(
         &self,
         candidates: impl Iterator<Item = usize>,
         kind: RefusalKind,
     ) -> Option<usize> {
-        let oldest = {
-            let state = self.state.lock();
-            candidates.min_by_key(|&index| state.refusal_times.get(&(index, kind)))
-        };
-        oldest.filter(|&index| !self.has_refused(index, kind))
+        candidates.filter(|&index| !self.has_refused(index, kind)).min_by_key(|&index| {
+            let refusal_times = &self.state.lock().refusal_times;
+            let get_time = |kind| refusal_times.get(&(index, kind)).copied();
+            get_time(RefusalKind::Overloaded).max(get_time(RefusalKind::Unready))
+        })
     }
 
     fn add_tokens(&self, token_count: f64) {
@@ -166,6 +167,24 @@ impl SubmissionPolicy<'_> {
             RefusalKind::Unready => {
                 selected.or_else(|| candidates.next().filter(|_| self.overloads.try_take_token()))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{RefusalKind::*, *};
+
+    #[test]
+    fn endpoints_that_refuse_in_different_ways_hide_no_other() {
+        let overloads = Overloads::default();
+        let (recovered_index, old_time) = (2, Instant::now() - OVERLOAD_DURATION);
+        let old_refusals = [Overloaded, Unready].map(|kind| ((recovered_index, kind), old_time));
+        overloads.state.lock().refusal_times.extend(old_refusals);
+        overloads.record_refusal(0, Unready);
+        overloads.record_refusal(1, Overloaded);
+        for kind in [Overloaded, Unready] {
+            assert_eq!(overloads.select_endpoint(0..3, kind), Some(recovered_index));
         }
     }
 }
