@@ -79,6 +79,7 @@ export class EpochLoader {
    */
   async #searchEpochs(endpoint: Endpoint, lastEpoch: number): Promise<void> {
     const { verifier } = this;
+    if (verifier.requiresCompleteGenesis) await this.#checkVoteKeys(endpoint);
     const prefetchUpTo = (epoch: number) =>
       this.#prefetchEpochs(endpoint, selectEpochs(verifier.findKnownEpoch(epoch), epoch));
     const knownEpoch = verifier.findKnownEpoch(lastEpoch);

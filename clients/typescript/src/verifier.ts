@@ -178,7 +178,8 @@ class TrustedKeys {
  * decoded on first use, so keep the instance.
  *
  * Invariant: a level is returned only if it rests on a key that the chain id covers or that the caller has supplied. So
- * a compact genesis proves only level full in epoch 0, until `checkVoteKeys` has succeeded.
+ * a compact genesis proves only level full in epoch 0, until `checkVoteKeys` has succeeded. With `requireEveryHandover`
+ * the group key alone proves nothing, so it then proves no level and no handover.
  */
 export class Verifier extends GroupVerifier {
   /** The part of the genesis that has been checked against its `chain_id`. */
@@ -225,6 +226,11 @@ export class Verifier extends GroupVerifier {
     return this.#uncheckedVoteKeys !== undefined;
   }
 
+  /** Whether every proof and every handover needs `checkVoteKeys` first. */
+  get requiresCompleteGenesis(): boolean {
+    return this.hasUncheckedVoteKeys && !this.#maySkipHandovers;
+  }
+
   /** Whether proving `least` with the unverified `finality` needs `checkVoteKeys` first. */
   needsVoteKeyCheck(finality: Finality, least: Level): boolean {
     return this.hasUncheckedVoteKeys && !isAtLeast(this.#getProvableLevel(finality), least);
@@ -246,6 +252,7 @@ export class Verifier extends GroupVerifier {
 
   /** Returns the highest level of `finality` that rests on an authenticated key. It verifies nothing. */
   #getProvableLevel({ header, full, saved }: Finality): Level | undefined {
+    if (this.requiresCompleteGenesis) return undefined;
     const hasCheckedKeys = (epoch: number) => epoch > 0 || !this.hasUncheckedVoteKeys;
     if (saved != null && hasCheckedKeys(saved.epoch ?? header.epoch)) return "saved";
     if (full != null) return "full";
@@ -255,7 +262,7 @@ export class Verifier extends GroupVerifier {
   /**
    * Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret. It is
    * not the default, because a first proof then needs every epoch. Call it first if epoch 8 still has the group key of a
-   * dealer that may have kept the secret.
+   * dealer that may have kept the secret. A compact genesis then needs `checkVoteKeys`.
    */
   requireEveryHandover(): void {
     this.#maySkipHandovers = false;
@@ -401,8 +408,8 @@ export class Verifier extends GroupVerifier {
       const level = this.#getProvableLevel(finality);
       check(
         isAtLeast(level, least),
-        `level ${least} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use level ` +
-          "full, the complete genesis, or a Client",
+        `level ${least} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use the ` +
+          "complete genesis, a Client, or level full without requireEveryHandover",
       );
       return level;
     });

@@ -1,6 +1,7 @@
 // The check of a genesis against its chain id.
 
 import assert from "node:assert/strict";
+import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { computeValidatorDigest } from "../src/genesis.js";
@@ -9,6 +10,7 @@ import { startBridge } from "./support/bridge.js";
 import { GENESIS_TIME_MS, MockChain, MockValidator } from "./support/chain.js";
 import { serveJson, startEndpoints } from "./support/endpoints.js";
 import { readRepositoryFile } from "./support/fixtures.js";
+import { LongChain } from "./support/long-chain.js";
 
 const vectors: { complete: Genesis; compact: Genesis; extensions: Partial<Genesis>[] } = JSON.parse(
   readRepositoryFile("crates/crypto/tests/genesis-vectors.json"),
@@ -80,13 +82,13 @@ test("an edit of the genesis object after the check has no effect", async (conte
   assert.equal((await client.getOutcome(payment)).value.outcome, "included");
 });
 
-/** Returns the compact genesis of `chain`, with `voteKeys` beside its true digests. */
-function buildCompactGenesis(voteKeys: string[]): Genesis {
-  const validators = chain.genesis.validators.map((validator, index) => ({
+/** Returns the compact genesis of `complete`, with `voteKeys` beside its true digests. */
+function buildCompactGenesis(voteKeys: string[], complete = chain.genesis): Genesis {
+  const validators = complete.validators.map((validator, index) => ({
     ...{ index, vote_key: voteKeys[index] as string },
     digest: bytesToHex(computeValidatorDigest(validator)),
   }));
-  return { ...chain.genesis, validators };
+  return { ...complete, validators };
 }
 
 const voteKeys = chain.genesis.validators.map(({ vote_key }) => vote_key);
@@ -132,4 +134,22 @@ test("the status of another chain is skipped", async (context) => {
   const handlers = ["00".repeat(32), chain.genesis.chain_id].map((chain_id) => serveJson({ chain_id }));
   const { client, endpoints } = await startEndpoints(context, handlers, {}, chain.genesis);
   assert.equal((await client.getStatus()).endpoint, endpoints[1]);
+});
+
+test("with every handover required, a compact genesis proves nothing before its vote keys are checked", async (context) => {
+  const longChain = new LongChain(2, []);
+  const handler: RequestListener = (request, response) =>
+    (request.url === "/v1/genesis" ? serveJson(longChain.genesis) : longChain.handler)(request, response);
+  const trueKeys = longChain.genesis.validators.map(({ vote_key }) => vote_key);
+  // Every validator signs, so the aggregates verify under any order of the keys.
+  for (const keys of [trueKeys, [...trueKeys].reverse()]) {
+    const genesis = buildCompactGenesis(keys, longChain.genesis);
+    const { client } = await startEndpoints(context, [handler], { requestTimeoutMs: 60_000 }, genesis);
+    client.verifier.requireEveryHandover();
+    const proof = longChain.buildProof(1);
+    assert.throws(() => client.verifier.verifyFinality(proof.finality), /in a compact genesis/);
+    assert.throws(() => client.verifier.addEpoch(proof), /in a compact genesis/);
+    if (keys === trueKeys) assert.equal((await client.getLatestFinality()).value.header.epoch, 2);
+    else await assert.rejects(client.getLatestFinality(), /vote keys of the compact genesis/);
+  }
 });

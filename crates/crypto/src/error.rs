@@ -55,8 +55,8 @@ pub enum VerifyError {
     #[error("level saved cannot be verified with the group key alone: it requires the genesis")]
     SavedRequiresGenesis,
     #[error(
-        "level {0} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use level full, \
-         the complete genesis, or an endpoint"
+        "level {0} of epoch 0 rests on vote keys that chain_id does not cover in a compact genesis: use the complete \
+         genesis, an endpoint, or level full without requiring every handover"
     )]
     UncheckedVoteKeys(Level),
     #[error("the audit path does not prove the transaction id at index {0} under transactions_root")]

@@ -117,7 +117,8 @@ fn build_equation(
 /// They are decoded on first use, so keep a verifier for repeated calls.
 ///
 /// Invariant: a level is returned only if it rests on a key that the chain id covers or that the caller has supplied.
-/// So a compact genesis proves only level full in epoch 0, until [`Self::check_vote_keys`] has succeeded.
+/// So a compact genesis proves only level full in epoch 0, until [`Self::check_vote_keys`] has succeeded. With
+/// [`Self::require_every_handover`] the group key alone proves nothing, so it then proves no level and no handover.
 pub struct Verifier {
     epochs: Mutex<EpochTable>,
     /// The vote keys of a compact genesis, in the order of the indices. Otherwise empty.
@@ -181,6 +182,11 @@ impl Verifier {
         self.has_unchecked_vote_keys.load(Ordering::Relaxed)
     }
 
+    /// Whether every proof and every handover needs [`Self::check_vote_keys`] first.
+    pub fn requires_complete_genesis(&self) -> bool {
+        self.has_unchecked_vote_keys() && !self.may_skip_handovers.load(Ordering::Relaxed)
+    }
+
     /// Whether proving `least` with `finality` needs [`Self::check_vote_keys`] first.
     pub fn needs_vote_key_check(&self, finality: &Finality, least: Level) -> bool {
         self.has_unchecked_vote_keys() && self.get_provable_level(finality).is_none_or(|level| level < least)
@@ -209,6 +215,7 @@ impl Verifier {
     /// Returns the highest level of `finality` that rests on an authenticated key. It verifies nothing.
     fn get_provable_level(&self, finality: &Finality) -> Option<Level> {
         match finality {
+            _ if self.requires_complete_genesis() => None,
             Finality { saved: Some(saved), .. } if self.has_checked_vote_keys(saved.epoch) => {
                 Some(Level::Saved)
             }

@@ -108,8 +108,12 @@ impl TrustRoot {
         proofs.sort_by_key(|proof| proof.epoch);
         for proof in &proofs {
             match verifier.add_epoch(proof) {
-                // The client downloads the handovers that the file has skipped.
-                Err(VerifyError::UnknownEpoch(_)) if matches!(self, Self::Client(_)) => break,
+                // The client downloads the complete genesis, and the handovers that the file has skipped.
+                Err(VerifyError::UnknownEpoch(_) | VerifyError::UncheckedVoteKeys(_))
+                    if matches!(self, Self::Client(_)) =>
+                {
+                    break;
+                }
                 result => result.with_context(|| format!("epoch {}", proof.epoch))?,
             }
         }

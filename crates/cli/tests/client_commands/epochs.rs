@@ -96,7 +96,7 @@ fn a_command_that_needs_a_pruned_block_fails_with_the_earliest_height() {
 #[test]
 fn commands_that_require_every_handover_skip_none() {
     let chain = build_long_epoch_chain(20, &[]);
-    let (workspace, _endpoints) = Workspace::start_cluster(&chain, [Behavior::Honest]);
+    let (workspace, endpoints) = Workspace::start_cluster(&chain, [Behavior::Honest]);
     let [skipping, mut complete] =
         [("", 9), ("--require-every-handover", 20)].map(|(option, epoch_count)| {
             let command = format!("watch --cluster . --from-height 21 --count 1 --json {option}");
@@ -108,6 +108,12 @@ fn commands_that_require_every_handover_skip_none() {
     workspace.verify_proof(&skipping, "--require-every-handover").expect_error(1, "epoch 20");
     workspace.verify_proof(&skipping, "--require-every-handover --cluster .").expect_code(0);
     workspace.verify_proof(&complete, "--require-every-handover").expect_code(0);
+
+    workspace.write_file("compact.json", json!(chain.keys.genesis.to_compact()).to_string());
+    workspace.write_file("complete.json", complete.to_string());
+    let command = "verify complete.json --genesis compact.json --require-every-handover";
+    workspace.run_command(command).expect_error(1, "compact genesis");
+    workspace.run_command(&format!("{command} --endpoint {}", endpoints[0].url)).expect_code(0);
 
     complete["epochs"][19] = json!(forge_handover(&chain, 20));
     let mut forged = json!(forge_handover(&chain, 21).finality);

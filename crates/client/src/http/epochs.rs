@@ -106,6 +106,9 @@ impl Client {
     /// search divides the distance by about [`MAX_REQUEST_COUNT`], which bounds the stack.
     async fn search_epochs(self, index: usize, last_epoch: Epoch) -> Result<(), Failure> {
         let verifier = self.get_verifier();
+        if verifier.requires_complete_genesis() {
+            self.clone().check_vote_keys(index).await?;
+        }
         let known_epoch = verifier.find_known_epoch(last_epoch);
         // The lowest epoch is on top.
         let mut stack = match last_epoch.0 - known_epoch.0 {

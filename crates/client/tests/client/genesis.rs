@@ -5,9 +5,11 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tiercert_client::{
-    Client, Endpoints, Error, Finality, Genesis, GenesisCoverage, Hash, Level, Outcome, Transaction,
+    Client, Endpoints, Epoch, Error, Finality, Genesis, GenesisCoverage, Hash, Level, Outcome, Transaction,
     Verifier, VerifyError,
-    testing::{Behavior, MockEndpoint, build_chain, build_transaction},
+    testing::{
+        Behavior, MockEndpoint, build_chain, build_long_epoch_chain, build_transaction, forge_handover,
+    },
 };
 use tiercert_crypto::testing::TestChain;
 use tiercert_types::{GenesisApplication, Statement};
@@ -154,6 +156,32 @@ async fn forged_vote_keys_in_a_compact_genesis_prove_nothing() {
         }
     }));
     assert_invalid(client.get_finality(1, Level::Saved).await, "lacks keys");
+}
+
+/// The dealer has the group secret, and puts its own vote keys into the compact genesis.
+#[tokio::test]
+async fn a_dealer_forges_nothing_through_a_compact_genesis_if_every_handover_is_required() {
+    let chain = build_long_epoch_chain(2, &[]);
+    let (forgery, genuine) = (forge_handover(&chain, 1), chain.keys.genesis.to_compact());
+    let mut forged = genuine.clone();
+    for (validator, vote_key) in forged.validators.iter_mut().zip(&forgery.vote_keys) {
+        validator.vote_key = *vote_key;
+    }
+    assert_eq!(Verifier::new(&forged).unwrap().add_epoch(&forgery), Ok(()));
+
+    let endpoint = MockEndpoint::start(&chain, Behavior::Honest);
+    let create_client = |genesis: &Genesis| {
+        let client = Client::new(genesis.clone(), [&endpoint.url], get_options()).unwrap();
+        client.get_verifier().require_every_handover();
+        client
+    };
+    let (client, error) = (create_client(&forged), VerifyError::UncheckedVoteKeys(Level::Full));
+    assert_eq!(client.get_verifier().verify_finality(&forgery.finality, Level::Full), Err(error.clone()));
+    assert_eq!(client.get_verifier().add_epoch(&forgery), Err(error));
+    assert_invalid(client.get_latest_finality(Level::Full).await, "vote keys of the compact genesis");
+    assert_invalid(client.load_epochs(Epoch(1)).await, "vote keys of the compact genesis");
+    create_client(&genuine).get_latest_finality(Level::Full).await.unwrap();
+    create_client(&genuine).load_epochs(Epoch(2)).await.unwrap();
 }
 
 #[tokio::test]

@@ -34,7 +34,7 @@ impl Verifier {
 
     /// Makes every handover need the vote keys of its previous epoch, which exposes a forgery with the group secret.
     /// It is not the default, because a first proof then needs every epoch. Call it first if epoch 8 still has the group
-    /// key of a dealer that may have kept the secret.
+    /// key of a dealer that may have kept the secret. A compact genesis then needs [`Self::check_vote_keys`].
     pub fn require_every_handover(&self) {
         self.may_skip_handovers.store(false, Ordering::Relaxed);
     }
