@@ -36,6 +36,8 @@ const RESERVE_DIVISOR: usize = 16;
 const REPLAY_BYTES_DIVISOR: usize = 8;
 
 pub(crate) struct ApiState {
+    /// The value of [`tiercert_types::batch::PROCESS_HEADER`].
+    pub process_id: u64,
     pub ledger: Arc<Ledger>,
     pub application: Option<Arc<ApplicationHost>>,
     pub unread_responses: Arc<UnreadResponses>,
@@ -87,6 +89,7 @@ impl ApiState {
             .saturating_add(MAX_SHORT_REQUESTS);
         let max_replay_bytes = limits.max_response_bytes / REPLAY_BYTES_DIVISOR;
         Self {
+            process_id: rand::random(),
             start_time_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             application,
             unread_responses: UnreadResponses::new(limits.max_response_bytes),

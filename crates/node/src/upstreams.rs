@@ -124,22 +124,27 @@ impl Upstreams {
         }
     }
 
-    /// Submits one batch without waiting for finality, and returns the upstream's answer for each transaction.
+    /// Submits one batch without waiting for finality. Returns the upstream's answer for each transaction, and the id of
+    /// its process, which a peer and release 0.5.0 do not report.
     pub async fn forward_batch(
         &self,
-        index: usize,
+        (index, expected_process_id): (usize, Option<u64>),
         transactions: &[Transaction],
         (client, via): (ClientId, &str),
-    ) -> Result<Vec<Result<(), Failure>>, ForwardError> {
+    ) -> (Result<Vec<Result<(), Failure>>, ForwardError>, Option<u64>) {
         match self.select_upstream(index) {
             Upstream::Url(endpoints, index) => {
-                let results = endpoints
-                    .forward_batch(index, &self.chain_id, transactions, (client.into(), via), FORWARD_TIMEOUT)
-                    .await?;
-                Ok(results.into_iter().map(|result| result.map(drop)).collect())
+                let (target, origin) = ((index, expected_process_id), (client.into(), via));
+                let (results, process_id) = endpoints
+                    .forward_batch(target, &self.chain_id, transactions, origin, FORWARD_TIMEOUT)
+                    .await;
+                (
+                    results.map(|results| results.into_iter().map(|result| result.map(drop)).collect()),
+                    process_id,
+                )
             }
             Upstream::Peer(gateway, index) => {
-                gateway.forward_batch(index, transactions, FORWARD_TIMEOUT).await
+                (gateway.forward_batch(index, transactions, FORWARD_TIMEOUT).await, None)
             }
         }
     }

@@ -14,6 +14,9 @@ pub const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The limit of the response body. The API omits the texts of errors as needed to keep it.
 pub const MAX_BATCH_RESPONSE_BYTES: usize = 2 << 20;
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+/// In a response, a random number that names the node's process, and so its pool. Any other process refuses a request
+/// with that number, since it may lack the earlier transactions.
+pub const PROCESS_HEADER: &str = "tiercert-process";
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {

@@ -1,11 +1,11 @@
 //! Submitting many transactions in one request.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension,
     extract::State,
-    http::{HeaderMap, header},
+    http::{HeaderMap, HeaderValue, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -14,7 +14,10 @@ use serde_json::value::RawValue;
 use tiercert_application::{Origin, is_strict_batch};
 use tiercert_types::{
     ClientId, Hash, Outcome, Submission, Transaction,
-    batch::{BINARY_CONTENT_TYPE, BatchError, MAX_BATCH_LENGTH, MAX_BATCH_RESPONSE_BYTES, decode_batch},
+    batch::{
+        BINARY_CONTENT_TYPE, BatchError, MAX_BATCH_LENGTH, MAX_BATCH_RESPONSE_BYTES, PROCESS_HEADER,
+        decode_batch,
+    },
 };
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -187,6 +190,23 @@ fn encode_results(api: &ApiState, candidates: Vec<Result<Candidate>>) -> Vec<u8>
 pub(super) async fn submit_batch(
     State(api): Api,
     Extension(client): Extension<ClientId>,
+    query: QueryResult<BatchQuery>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    let process_id = HeaderValue::from(api.process_id);
+    let result = match headers.get(PROCESS_HEADER) {
+        Some(expected) if *expected != process_id => {
+            Err(ErrorCode::Syncing.with_message("this is not the process that tiercert-process names"))
+        }
+        _ => admit_batch(api, client, query, headers, body).await,
+    };
+    ([(PROCESS_HEADER, process_id)], result).into_response()
+}
+
+async fn admit_batch(
+    api: Arc<ApiState>,
+    client: ClientId,
     query: QueryResult<BatchQuery>,
     headers: HeaderMap,
     body: Bytes,

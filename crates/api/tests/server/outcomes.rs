@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::json;
 use tiercert_api::{Command, Limits, Outcome};
-use tiercert_types::{Block, Refusal, State, Transaction, batch::MAX_BATCH_LENGTH};
+use tiercert_types::{
+    Block, Refusal, State, Transaction,
+    batch::{MAX_BATCH_LENGTH, PROCESS_HEADER},
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -111,6 +114,23 @@ async fn strict_batch_ends_at_an_expiry_that_is_too_distant() {
     request.headers_mut().insert("tiercert-via", "1,strict".parse().unwrap());
     assert_eq!(parse_results(&validator.send(request).await), ["invalid_request", "syncing"]);
     assert_eq!(validator.protocol.lock().submitted_ids, []);
+}
+
+#[tokio::test]
+async fn batch_for_another_process_is_refused() {
+    let (validators, transactions) = ([Validator::start(), Validator::start()], build_transactions(2, 8));
+    let first_response = validators[0].send(build_submission("/batch", &[&transactions[0]])).await;
+    let process_id = &first_response.headers[PROCESS_HEADER];
+    let [same, other] = validators.each_ref().map(|validator| {
+        let mut request = build_submission("/batch", &[&transactions[1]]);
+        request.headers_mut().insert(PROCESS_HEADER, process_id.clone());
+        validator.send(request)
+    });
+    assert_eq!(parse_results(&same.await), [format_id(&transactions[1])]);
+    let refusal = other.await;
+    refusal.assert_error(503, "syncing");
+    assert_ne!(refusal.headers[PROCESS_HEADER], process_id);
+    assert_eq!(validators[1].protocol.lock().submitted_ids, []);
 }
 
 #[tokio::test]

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
+use reqwest::{
+    RequestBuilder, Response,
+    header::{CONTENT_TYPE, HeaderMap},
+};
 use serde::Deserialize;
 use tiercert_types::{
     Block, Hash, MAX_PAYLOAD_BYTES, Transaction,
@@ -86,12 +89,16 @@ pub(super) async fn post_batch(
     request: RequestBuilder,
     transactions: &[Transaction],
     timeout: Duration,
+    read_headers: impl FnOnce(&HeaderMap),
 ) -> Result<BatchResults, ForwardError> {
     let request =
         request.header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(Block::encode_transactions(transactions));
     let exchange = async {
         match request.send().await {
-            Ok(response) => Ok(read_results(response, transactions).await?),
+            Ok(response) => {
+                read_headers(response.headers());
+                Ok(read_results(response, transactions).await?)
+            }
             Err(error) if error.is_connect() => Err(ForwardError::Unsent(error.into())),
             Err(error) => Err(ForwardError::Sent(error.into())),
         }
@@ -143,7 +150,8 @@ impl Client {
             attempt_count.fetch_add(1, Relaxed);
             let endpoint = &self.endpoints.list[index];
             let results =
-                post_batch(endpoint.post(path), transactions, self.endpoints.get_request_timeout()).await;
+                post_batch(endpoint.post(path), transactions, self.endpoints.get_request_timeout(), |_| ())
+                    .await;
             if results.as_ref().is_err_and(ForwardError::is_refusal) {
                 attempt_count.fetch_sub(1, Relaxed);
             }

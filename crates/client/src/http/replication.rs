@@ -4,8 +4,10 @@ use std::{net::IpAddr, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
+use reqwest::header::HeaderMap;
 use tiercert_types::{
     Hash, Transaction,
+    batch::PROCESS_HEADER,
     replication::{NonceReceipt, NonceRequest, StreamRequest},
 };
 
@@ -60,26 +62,34 @@ impl Endpoints {
             .map_err(|failure| self.create_error(endpoint_index, failure).failure)
     }
 
-    /// Submits one batch of the client at `client_address`, and returns the endpoint's answer for each transaction.
-    /// `via` lists the followers that it has passed.
+    /// Submits one batch of the client at `client_address`. `via` lists the followers that it has passed. Returns the
+    /// endpoint's answer for each transaction, and its [`PROCESS_HEADER`].
     pub async fn forward_batch(
         &self,
-        endpoint_index: usize,
+        (endpoint_index, expected_process_id): (usize, Option<u64>),
         chain_id: &Hash,
         transactions: &[Transaction],
         (client_address, via): (IpAddr, &str),
         timeout: Duration,
-    ) -> Result<BatchResults, ForwardError> {
+    ) -> (Result<BatchResults, ForwardError>, Option<u64>) {
         let endpoint = &self.list[endpoint_index];
-        let request = endpoint
+        let mut request = endpoint
             .post(&format_batch_path(chain_id))
             .header("x-forwarded-for", client_address.to_string())
             .header("tiercert-via", via);
+        if let Some(process_id) = expected_process_id {
+            request = request.header(PROCESS_HEADER, process_id);
+        }
+        let mut process_id = None;
+        let read_process_id = |headers: &HeaderMap| {
+            process_id = headers.get(PROCESS_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        };
         let redact_failure = |failure| endpoint.path_filter.redact_failure(failure);
-        let answers = post_batch(request, transactions, timeout).await.map_err(|error| match error {
-            ForwardError::Unsent(failure) => ForwardError::Unsent(redact_failure(failure)),
-            ForwardError::Sent(failure) => ForwardError::Sent(redact_failure(failure)),
-        })?;
-        Ok(answers.into_iter().map(|answer| answer.map_err(redact_failure)).collect())
+        let results = match post_batch(request, transactions, timeout, read_process_id).await {
+            Ok(answers) => Ok(answers.into_iter().map(|answer| answer.map_err(redact_failure)).collect()),
+            Err(ForwardError::Unsent(failure)) => Err(ForwardError::Unsent(redact_failure(failure))),
+            Err(ForwardError::Sent(failure)) => Err(ForwardError::Sent(redact_failure(failure))),
+        };
+        (results, process_id)
     }
 }

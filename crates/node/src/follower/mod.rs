@@ -152,7 +152,7 @@ struct Driver<'a> {
     /// The rate of nonces and their timeout bound these.
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwarder: Forwarder,
-    forward_answers: FuturesUnordered<LocalBoxFuture<'a, (StreamKey, Vec<Answer>)>>,
+    forward_answers: FuturesUnordered<LocalBoxFuture<'a, (StreamKey, Vec<Answer>, Option<u64>)>>,
     chunk_posts: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     /// For both together. Chunks get half of it at most.
     forward_limit: usize,
@@ -185,8 +185,8 @@ impl Driver<'_> {
                     None => FollowerInput::StreamClosed("it ended the stream".into()),
                 }),
                 Some(input) = self.nonce_answers.next() => self.handle_input(input),
-                Some((key, answers)) = self.forward_answers.next() => {
-                    self.forwarder.finish_batch(key, &answers, self.build_context())
+                Some((key, answers, process_id)) = self.forward_answers.next() => {
+                    self.forwarder.finish_batch(key, &answers, process_id, self.build_context())
                 }
                 Some(()) = self.chunk_posts.next() => {}
                 () = poll_fn(|context| self.node.notifier.poll_notification(context)) => {
@@ -322,18 +322,20 @@ impl Driver<'_> {
         let connection_limit = self.forward_limit - self.chunk_posts.len().min(self.forward_limit / 2);
         // The validator that replaces this follower sends the pool itself.
         while !self.follower.has_joined()
-            && let Some(Batch { key, upstream, transactions, via }) =
+            && let Some(Batch { key, upstream, expected_process_id, transactions, via }) =
                 self.forwarder.start_batch(connection_limit, context)
         {
             let max_expired_ms =
                 self.node.clock.read().wall_us / 1000 + genesis.block_interval_ms + MAX_CLOCK_LEAD_MS;
             let upstreams = self.upstreams;
             self.forward_answers.push(Box::pin(async move {
-                let response = upstreams.forward_batch(upstream, &transactions, (key.client, &via)).await;
+                let (response, process_id) = upstreams
+                    .forward_batch((upstream, expected_process_id), &transactions, (key.client, &via))
+                    .await;
                 if let Err(error) = &response {
                     tracing::debug!(upstream, %error, "an upstream did not accept a submission");
                 }
-                (key, convert_response(response, &transactions, max_expired_ms))
+                (key, convert_response(response, &transactions, max_expired_ms), process_id)
             }));
         }
         self.forwarder.get_deadline()

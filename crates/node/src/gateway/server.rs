@@ -159,8 +159,9 @@ impl GatewayServer {
                 let origin = (client.into(), STRICT_TOKEN);
                 let results = self
                     .own_api
-                    .forward_batch(0, &self.chain_id, &transactions, origin, REQUEST_TIMEOUT)
-                    .await?;
+                    .forward_batch((0, None), &self.chain_id, &transactions, origin, REQUEST_TIMEOUT)
+                    .await
+                    .0?;
                 Answer::Refusals(results.into_iter().map(|result| result.err().map(get_code)).collect())
             }
             Request::Chunks(batch) => {

@@ -67,6 +67,8 @@ pub struct StreamKey {
 pub struct Batch {
     pub key: StreamKey,
     pub upstream: usize,
+    /// The process of `upstream` that holds the earlier pending transactions.
+    pub expected_process_id: Option<u64>,
     pub transactions: Vec<Transaction>,
     /// The value of the header `tiercert-via`.
     pub via: String,
@@ -405,6 +407,7 @@ impl Forwarder {
                 Some(Batch {
                     key: StreamKey { client: key.client, hop_count: key.hop_count, index },
                     upstream,
+                    expected_process_id: stream.process_id,
                     transactions,
                     via: stream.route.format_header(own_id, sender, stream.is_strict),
                 })
@@ -416,8 +419,15 @@ impl Forwarder {
         }
     }
 
-    pub fn finish_batch(&mut self, key: StreamKey, answers: &[Answer], context: Context) {
+    /// `process_id` is the one that the upstream has reported.
+    pub fn finish_batch(
+        &mut self,
+        key: StreamKey,
+        answers: &[Answer],
+        process_id: Option<u64>,
+        context: Context,
+    ) {
         self.open_keys.iter_mut().for_each(|keys| _ = keys.remove(&key));
-        self.update_stream(key, context, |stream| stream.finish_batch(answers, context));
+        self.update_stream(key, context, |stream| stream.finish_batch(answers, process_id, context));
     }
 }

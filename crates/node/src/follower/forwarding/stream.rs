@@ -5,6 +5,8 @@
 //! A batch starts at the first entry that its upstream lacks, and is *strict*: the upstream ends it at a rejection. So each
 //! upstream holds a prefix, also if its answer is lost, and any merge of prefixes keeps the order. The only way past an
 //! entry is to *skip* it, after which no waiting request reports it as accepted. An accepted entry is never skipped.
+//!
+//! An upstream that restarts loses its prefix, so a batch that continues one names the process that holds it.
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -125,6 +127,8 @@ pub struct Stream {
     /// `upstream` has answered for the entries up to this one.
     answered_id: EntryId,
     answered_at: Instant,
+    /// The process that has given those answers, if it reports its id.
+    pub process_id: Option<u64>,
     /// The entries of the batch that awaits its answer.
     open_batch: Vec<EntryId>,
     /// The memory of those entries.
@@ -160,6 +164,7 @@ impl Stream {
             upstream: context.current_upstream,
             answered_id: 0,
             answered_at: context.now,
+            process_id: None,
             open_batch: Vec::new(),
             open_bytes: 0,
             is_strict: false,
@@ -372,12 +377,12 @@ impl Stream {
         {
             self.end_all_requests(Refusal::Overloaded);
         }
-        // Only the stream of blocks shows the restart of an upstream.
-        if self.upstream != context.current_upstream && self.answered_at + MIN_RESTART_DURATION <= context.now
-        {
+        // An upstream without an id may have restarted unnoticed.
+        if self.process_id.is_none() && self.answered_at + MIN_RESTART_DURATION <= context.now {
             self.answered_id = 0;
         }
         let first_index = self.slots.partition_point(|slot| slot.entry_id <= self.answered_id);
+        self.process_id.take_if(|_| first_index == 0);
         // A message to a peer's gateway is limited by the size of a block.
         let (max_bytes, mut byte_count) = (MAX_BATCH_BYTES.min(context.max_block_bytes), 0);
         // Otherwise each further rejection would cost a round trip.
@@ -431,10 +436,18 @@ impl Stream {
         }
     }
 
-    pub fn finish_batch(&mut self, answers: &[Answer], context: Context) {
+    pub fn finish_batch(&mut self, answers: &[Answer], process_id: Option<u64>, context: Context) {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
         self.open_bytes = 0;
+        if process_id.is_some_and(|actual| actual != *self.process_id.get_or_insert(actual)) {
+            let next_upstream = self.next_upstream.take().unwrap_or(upstream);
+            // That refusal is no failure, and the next batch names no process.
+            if answers.iter().all(|&answer| answer == Answer::Unavailable) {
+                return self.restart(next_upstream, context);
+            }
+            self.next_upstream = Some(next_upstream);
+        }
         self.record_answers(&entry_ids, answers, context);
         // The upstream has passed an unknown entry on if it has accepted a later one.
         let last_accepted = answers.iter().rposition(|&answer| answer == Answer::Accepted);

@@ -34,6 +34,8 @@ struct Fixture {
     forwarder: Forwarder,
     context: Context,
     payload_bytes: usize,
+    /// What the upstreams report.
+    process_id: Option<u64>,
 }
 
 impl Fixture {
@@ -45,7 +47,12 @@ impl Fixture {
         }
         let context =
             Context { now, height: Height(1), current_upstream: 0, upstream_count, max_block_bytes: 1 << 20 };
-        Self { forwarder: Forwarder::new(OWN_ID, pool, context), context, payload_bytes: 4 }
+        Self {
+            forwarder: Forwarder::new(OWN_ID, pool, context),
+            context,
+            payload_bytes: 4,
+            process_id: Some(1),
+        }
     }
 
     fn submit_from(
@@ -82,7 +89,7 @@ impl Fixture {
     #[track_caller]
     fn answer_batch(&mut self, upstream: usize, numbers: &[u32], answers: &[Answer]) {
         let batch = self.expect_batch(upstream, numbers);
-        self.forwarder.finish_batch(batch.key, answers, self.context);
+        self.forwarder.finish_batch(batch.key, answers, self.process_id, self.context);
     }
 
     #[track_caller]
@@ -121,18 +128,42 @@ fn new_upstream_first_gets_the_oldest_pending_transaction() {
     fixture.forwarder.restart_streams(fixture.context);
     fixture.submit(4..5);
     fixture.expect_no_batch();
-    fixture.forwarder.finish_batch(batch.key, &[Accepted], fixture.context);
+    fixture.forwarder.finish_batch(batch.key, &[Accepted], fixture.process_id, fixture.context);
     fixture.answer_batch(2, &[1, 2, 3, 4], &[Accepted; 4]);
 }
 
 #[test]
 fn upstream_whose_restart_would_not_show_gets_all_again_after_a_pause() {
-    let mut fixture = Fixture::new(2, 0..1);
-    fixture.answer_batch(0, &[0], &[Unavailable]);
-    fixture.answer_batch(1, &[0], &[Accepted]);
-    fixture.advance_time(250);
+    for current_upstream in [0, 1] {
+        let mut fixture = Fixture::new(2, 0..1);
+        (fixture.process_id, fixture.context.current_upstream) = (None, current_upstream);
+        fixture.answer_batch(0, &[0], &[Unavailable]);
+        fixture.answer_batch(1, &[0], &[Accepted]);
+        fixture.advance_time(250);
+        fixture.submit(1..2);
+        fixture.answer_batch(1, &[0, 1], &[Accepted; 2]);
+    }
+}
+
+#[test]
+fn restarted_upstream_gets_all_again_and_no_client_is_refused() {
+    let mut fixture = Fixture::new(1, 0..1);
+    fixture.answer_batch(0, &[0], &[Accepted]);
+    // This refusal comes from a proxy.
+    fixture.process_id = None;
     fixture.submit(1..2);
-    fixture.answer_batch(1, &[0, 1], &[Accepted; 2]);
+    fixture.answer_batch(0, &[1], &[Overloaded]);
+    let mut reply = fixture.submit(2..3);
+    for (numbers, answer, expected_process_id) in
+        [(&[2][..], Unavailable, Some(1)), (&[0, 2], Accepted, None)]
+    {
+        let batch = fixture.expect_batch(0, numbers);
+        assert_eq!(batch.expected_process_id, expected_process_id);
+        fixture.forwarder.finish_batch(batch.key, &vec![answer; numbers.len()], Some(2), fixture.context);
+    }
+    assert_eq!(reply.try_recv().unwrap(), [Outcome::Accepted]);
+    fixture.submit(3..4);
+    assert_eq!(fixture.expect_batch(0, &[3]).expected_process_id, Some(2));
 }
 
 #[test]
@@ -168,7 +199,7 @@ fn timeout_refuses_only_the_requests_behind_the_open_batch() {
     fixture.advance_time(7000);
     assert_eq!(first_reply.try_recv().unwrap(), [Outcome::Unknown]);
     assert_eq!(second_reply.try_recv().unwrap(), [NO_UPSTREAM]);
-    fixture.forwarder.finish_batch(batch.key, &[Unavailable], fixture.context);
+    fixture.forwarder.finish_batch(batch.key, &[Unavailable], fixture.process_id, fixture.context);
     fixture.advance_time(250);
     fixture.answer_batch(0, &[0], &[Accepted]);
 }
@@ -180,7 +211,7 @@ fn request_that_waits_for_2_s_behind_a_working_upstream_is_an_overload() {
     let batch = fixture.expect_batch(0, &[0]);
     let mut reply = fixture.submit(1..2);
     fixture.advance_time(2000);
-    fixture.forwarder.finish_batch(batch.key, &[Accepted], fixture.context);
+    fixture.forwarder.finish_batch(batch.key, &[Accepted], fixture.process_id, fixture.context);
     fixture.expect_no_batch();
     assert_eq!(reply.try_recv().unwrap(), [OVERLOADED]);
 }
@@ -259,7 +290,12 @@ fn full_pool_refuses_the_rest_of_a_heavy_client_and_has_room_for_a_light_one() {
         fixture.forwarder.start_batch(CONNECTION_LIMIT, fixture.context)
     {
         assert!(transactions.len() < 16);
-        fixture.forwarder.finish_batch(key, &vec![Accepted; transactions.len()], fixture.context);
+        fixture.forwarder.finish_batch(
+            key,
+            &vec![Accepted; transactions.len()],
+            fixture.process_id,
+            fixture.context,
+        );
     }
     assert_eq!(
         heavy_reply.try_recv().unwrap(),
@@ -278,7 +314,12 @@ fn heavy_clients_leave_a_connection_to_a_light_one_and_keep_their_turn() {
     (1..3).for_each(|client| drop(fixture.submit_from(ClientId(client), "", 50..51)));
     assert_eq!(fixture.expect_batch(0, &[50]).key.client, ClientId(1));
     fixture.expect_no_batch();
-    fixture.forwarder.finish_batch(heavy_batches[0].key, &[Accepted; 50], fixture.context);
+    fixture.forwarder.finish_batch(
+        heavy_batches[0].key,
+        &[Accepted; 50],
+        fixture.process_id,
+        fixture.context,
+    );
     assert_eq!(fixture.expect_batch(0, &numbers).key.client, ClientId(13));
 }
 

@@ -9,7 +9,7 @@ impl Fixture {
     #[track_caller]
     fn answer_strictly(&mut self, upstream: usize, numbers: &[u32], answers: &[Answer]) -> bool {
         let batch = self.expect_batch(upstream, numbers);
-        self.forwarder.finish_batch(batch.key, answers, self.context);
+        self.forwarder.finish_batch(batch.key, answers, self.process_id, self.context);
         is_strict_batch(batch.via.as_bytes())
     }
 }
@@ -201,7 +201,12 @@ fn every_upstream_holds_a_prefix_of_the_accepted_transactions_through_rejections
                             _ => upstreams[batch.upstream].take_batch(&batch),
                         };
                         let answers = if fault == 2 { vec![Unknown; length] } else { answers };
-                        fixture.forwarder.finish_batch(batch.key, &answers, fixture.context);
+                        fixture.forwarder.finish_batch(
+                            batch.key,
+                            &answers,
+                            fixture.process_id,
+                            fixture.context,
+                        );
                     }
                 },
             }

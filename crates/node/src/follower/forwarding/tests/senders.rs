@@ -23,7 +23,12 @@ impl Fixture {
     }
 
     fn accept_batch(&mut self, batch: &Batch) {
-        self.forwarder.finish_batch(batch.key, &vec![Accepted; batch.transactions.len()], self.context);
+        self.forwarder.finish_batch(
+            batch.key,
+            &vec![Accepted; batch.transactions.len()],
+            self.process_id,
+            self.context,
+        );
     }
 }
 
@@ -153,7 +158,7 @@ fn accepted_transactions_of_each_sender_become_final_in_their_order() {
                             (!has_ended && !is_rejected && !pool.contains(&number)).then_some(number),
                         );
                     }
-                    fixture.forwarder.finish_batch(batch.key, &answers, fixture.context);
+                    fixture.forwarder.finish_batch(batch.key, &answers, fixture.process_id, fixture.context);
                 }
             }
         }

@@ -1,0 +1,19 @@
+# A follower reordered a client when its upstream restarted unnoticed
+
+**Found by** an independent test, by a model, on real processes.
+
+**Symptom.** A follower had accepted transactions 0 to 2. While it was paused or cut off for 1.4 s, its upstream restarted. It then accepted transaction 3, and the chain had 0, 3, 1, 2, in 16 of 19 trials.
+
+**Cause.** A batch has only what its upstream has not answered for. The follower relied on the end of its stream of blocks to show a restart, but a submission could be handled before that.
+
+| Option | Verdict |
+|---|---|
+| Every batch starts at the oldest pending transaction | Correct, but a busy client's transactions would be sent once for each round trip until they are final |
+| Resend after 250 ms without an answer | A batch can be delayed in transit. Kept for upstreams without an id, and now also for the one that serves the blocks |
+| **A batch names the process that holds its predecessors** | Built, as the header `tiercert-process`. Another process refuses it, and the follower resends from the oldest without refusing a client |
+
+**Cost.** One header in each direction. A leaver, and a follower of an upstream of 0.5.0, resend their pending transactions after each pause.
+
+**What remains.** A leaver's batches go to its peers' gateways, whose messages have no such field. A batch that is in transit for the whole of a restart can overtake there, as at an upstream of 0.5.0.
+
+**Tests.** `restarted_upstream_gets_all_again_and_no_client_is_refused`, `upstream_whose_restart_would_not_show_gets_all_again_after_a_pause` and `batch_for_another_process_is_refused`.
