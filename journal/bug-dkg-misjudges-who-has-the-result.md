@@ -24,3 +24,15 @@ epoch 0, where no survey had missed operator 2 yet. `dkg` stops awaiting an oper
 **Test.** None forces this order. The tests of `dkg` passed in 24 of 24 runs at a load average of about 400.
 
 **Cost.** An operator that stays down now waits for as long as the others do.
+
+## It did not wait for the last operator
+
+**Found by** an independent test, by a model, on real processes, twice in two attempts.
+
+**Symptom.** Three operators waited for the fourth, which started, attested and was killed. They exited with 0 and no warning, and the fourth never got its share.
+
+**Cause.** `dkg` awaits no operator that was down and had not attested at the last poll of that step. The last attestation ends the step, so no poll saw it.
+
+**Fix.** No more operators count as absent than `min_attestations` allows, which is none by default, or than the final count of attestations leaves.
+
+**Test.** `operators_wait_for_the_last_one_if_it_is_interrupted_after_its_attestation`. On a slow machine its kill can come too late to show the bug.

@@ -119,15 +119,16 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
     let endpoints = Endpoints::for_local_node(setup.config.api.address)?;
     let (mut is_approved, mut progress) = (false, String::new());
     let (mut ended_at, mut completed_at) = (None::<Instant>, None::<Instant>);
-    // The operators that are down and have not attested. They cannot complete the ceremony.
+    // The operators that were down and had not attested when last seen. They cannot complete the ceremony.
     let mut absent_indices = Vec::new();
+    // A bound on those that have not attested in the end. The last attestation may come between two polls.
+    let operator_count = setup.genesis.validators.len();
+    let min_attestations = setup.approved_change.change.min_attestations.unwrap_or(operator_count);
+    let mut max_absent_count = operator_count.saturating_sub(min_attestations);
     // The operators that have not been seen to vote with the new keys.
-    let (mut awaited_indices, mut had_quorum) =
-        (Vec::from_iter(0..setup.genesis.validators.len() as u32), false);
-    let survey_period_us = tiercert_node::get_survey_period_us(
-        setup.genesis.parameters.max_delay_ms,
-        setup.genesis.validators.len(),
-    );
+    let (mut awaited_indices, mut had_quorum) = (Vec::from_iter(0..operator_count as u32), false);
+    let survey_period_us =
+        tiercert_node::get_survey_period_us(setup.genesis.parameters.max_delay_ms, operator_count);
     let min_serving_time = Duration::from_micros(SERVING_SURVEY_COUNT * survey_period_us);
     let (mut answered_at, mut quorum_at) = (Instant::now(), None::<Instant>);
     loop {
@@ -151,9 +152,10 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
             awaited_indices.retain(|index| status.down_validators.contains(index));
             // More than f operators leave only after they have seen the same, or have had their timeout.
             had_quorum |= status.quorum_margin > Some(0);
-            let missing_indices = Vec::from_iter(
-                awaited_indices.iter().copied().filter(|index| !absent_indices.contains(index)),
-            );
+            let mut missing_indices = awaited_indices.clone();
+            if missing_indices.len() <= max_absent_count {
+                missing_indices.retain(|index| !absent_indices.contains(index));
+            }
             let is_complete = missing_indices.is_empty() || (had_quorum && status.quorum_margin < Some(0));
             // The others do not count this operator while it is down, as with a slow disk, and would wait for it in vain.
             let is_unseen = status.quorum_margin >= Some(0) && status.down_validators.contains(&status.index);
@@ -191,6 +193,9 @@ async fn run_ceremony(setup: &SetupChain, process: &mut NodeProcess) -> anyhow::
         if let Some(change) = ceremony.change.as_ref().filter(|change| change.step == Step::Attest) {
             absent_indices = list_awaited_indices(change);
             absent_indices.retain(|index| status.down_validators.contains(index));
+        }
+        if let Some(share_margin) = ceremony.change.as_ref().and_then(|change| change.share_margin) {
+            max_absent_count = operator_count.saturating_sub(setup.genesis.threshold + share_margin);
         }
         // A node is ready once a final block covers one of its nonces.
         let is_fresh = status.state == State::Ready && ceremony.height.0 >= status.preliminary_height;

@@ -3,6 +3,7 @@
 use std::{fs, io::Write, process::Command};
 
 use serde_json::Value;
+use tiercert_dkg::Step;
 
 use super::chain::{Chain, format_roster};
 use crate::support::{EXECUTABLE, Process, wait_for, wait_for_status};
@@ -105,6 +106,32 @@ fn operators_wait_for_one_that_was_interrupted_after_its_attestation() {
     processes.push(spawn_dkg(&chain, 2, ""));
     processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
     assert!(chain.get_path(2, "share.key").exists());
+}
+
+/// The others last saw it down, and without an attestation.
+#[test]
+fn operators_wait_for_the_last_one_if_it_is_interrupted_after_its_attestation() {
+    let chain = create_operators();
+    let mut processes = Vec::from_iter((0..3).map(|node| spawn_dkg(&chain, node, "")));
+    wait_for_log_line(&processes[0], r#"step Attest, and waits for 1: validator 3 "bank-3" at "#);
+    let last = spawn_dkg(&chain, 3, "");
+    wait_for("the last attestation", || {
+        let is_attesting = chain
+            .fetch_change(0)
+            .and_then(|status| status.change)
+            .is_some_and(|change| change.step == Step::Attest);
+        (!is_attesting).then_some(())
+    });
+    drop(last);
+    // On a slow machine, it has voted with the new keys before its interruption.
+    wait_for("the end of the ceremony", || {
+        let is_awaited = processes[0].read_stderr().contains(r#"until these have its result: validator 3"#);
+        (is_awaited || processes[0].poll_exit().is_some()).then_some(())
+    });
+    wait_for("a free port", || std::net::TcpListener::bind(chain.get_api_address(3)).ok());
+    processes.push(spawn_dkg(&chain, 3, ""));
+    processes.iter_mut().for_each(|process| process.assert_exit(0, ""));
+    assert!(chain.get_path(3, "share.key").exists());
 }
 
 /// To the new directory of operator 1, the running setup chain is the replay of an earlier run.
