@@ -52,7 +52,7 @@ pub struct Arguments {
     /// Accept only a result proof with code 0. A transaction that is merely included may have failed.
     #[arg(long)]
     result: bool,
-    /// Print the verdict as JSON, also for an invalid proof. If a download fails, "valid" is null.
+    /// Print the verdict as JSON, also for an invalid proof. If keys are missing, "valid" is null.
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -61,12 +61,31 @@ pub struct Arguments {
 
 /// It leaves open whether the proof is valid.
 #[derive(Debug)]
-struct DownloadFailure(Epoch);
+enum MissingKeys {
+    FailedDownload(Epoch),
+    NoEndpoint(Epoch),
+}
 
-impl fmt::Display for DownloadFailure {
+impl fmt::Display for MissingKeys {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "cannot download the handovers up to its epoch {}, or their keys", self.0)
+        match self {
+            Self::FailedDownload(epoch) => {
+                write!(formatter, "cannot download the handovers up to its epoch {epoch}, or their keys")
+            }
+            Self::NoEndpoint(epoch) => write!(
+                formatter,
+                "the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL"
+            ),
+        }
     }
+}
+
+fn is_missing_keys(error: &anyhow::Error) -> bool {
+    error.is::<MissingKeys>()
+        || matches!(
+            error.downcast_ref(),
+            Some(VerifyError::UnknownEpoch(_) | VerifyError::UncheckedVoteKeys(_))
+        )
 }
 
 enum TrustRoot {
@@ -105,6 +124,7 @@ impl TrustRoot {
             Self::Client(client) => client.get_verifier(),
             Self::GroupKey(_) => return Ok(()),
         };
+        ensure!(finality.header.compute_hash() == finality.block_hash, VerifyError::BlockHashMismatch);
         proofs.sort_by_key(|proof| proof.epoch);
         for proof in &proofs {
             match verifier.add_epoch(proof) {
@@ -119,11 +139,11 @@ impl TrustRoot {
         }
         let epoch = finality.get_latest_epoch();
         if let Self::Client(client) = self {
-            return client.load_keys(finality, least).await.context(DownloadFailure(epoch));
+            return client.load_keys(finality, least).await.context(MissingKeys::FailedDownload(epoch));
         }
         ensure!(
             verifier.has_epoch(epoch) && verifier.has_epoch(finality.header.get_epoch()),
-            "the handovers up to its epoch {epoch} are missing: pass --epochs FILE or --endpoint URL"
+            MissingKeys::NoEndpoint(epoch)
         );
         Ok(())
     }
@@ -236,7 +256,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             print_line(format!("valid at level {level}: {prefix}block {block_hash} at height {height}"))
         }
         Err(error) => {
-            let (valid, summary) = match error.is::<DownloadFailure>() {
+            let (valid, summary) = match is_missing_keys(&error) {
                 true => (None, "cannot verify the proof"),
                 false => (Some(false), "invalid proof"),
             };

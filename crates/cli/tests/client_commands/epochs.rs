@@ -122,11 +122,16 @@ fn commands_that_require_every_handover_skip_none() {
 }
 
 #[test]
-fn verify_gives_no_verdict_if_the_download_of_a_handover_fails() {
+fn verify_gives_no_verdict_without_the_handovers() {
     let chain = build_epoch_chain();
     let (workspace, _endpoints) =
         Workspace::start_cluster(&chain, [Behavior::Tampering(Arc::new(|_, value| *value = json!({})))]);
-    let output = workspace.verify_proof(&json!(chain.get_finality(7, Level::Full)), "--cluster . --json");
-    assert!(output.stdout.contains(r#""valid":null"#), "{}", output.stdout);
-    output.expect_error(1, "cannot verify the proof");
+    for options in ["--cluster . --json", "--json"] {
+        let mut proof = json!(chain.get_finality(7, Level::Full));
+        let output = workspace.verify_proof(&proof, options);
+        assert!(output.stdout.contains(r#""valid":null"#), "{}", output.stdout);
+        output.expect_error(1, "cannot verify the proof");
+        proof["header"]["epoch"] = json!(99);
+        workspace.verify_proof(&proof, options).expect_error(1, "invalid proof");
+    }
 }
