@@ -37,7 +37,7 @@ const MAX_BATCH_LENGTH = 8;
 /** This many refusals in a row cause the usual pause. Each further one doubles it, until all endpoints take the next time. */
 const PROMPT_RECONNECT_COUNT = 3;
 const REFUSAL_CYCLE_MS = 4000;
-/** Each endpoint that is asked beside a slow download of handovers downloads them too, over the same link. */
+/** At once. Each endpoint that is asked beside a slow download of handovers downloads them too, over the same link. */
 const MAX_EPOCH_COMPETITOR_COUNT = 2;
 /** In a late chain, a stream that has only heartbeats ends after this many timeouts, or with another endpoint's proof. */
 const LATE_TIMEOUT_FACTOR = 8;
@@ -137,8 +137,13 @@ async function* readConsecutive(reader: Reader, options: FollowOptions, coverage
             const certified = coverage === "each" ? segment : segment.slice(-1);
             const loading = reader.epochLoader.loadKeys(endpoint, certified, level, attempt.signal);
             // A faulty endpoint can claim a distant epoch, and serve each level of the search slowly.
-            const competitors = others.slice(0, MAX_EPOCH_COMPETITOR_COUNT);
-            await lagMonitor.rejectIfBehind(loading, nextHeight ?? 1, competitors, timing.downloadHedgeMs);
+            await lagMonitor.rejectIfBehind(
+              loading,
+              nextHeight ?? 1,
+              others,
+              timing.downloadHedgeMs,
+              MAX_EPOCH_COMPETITOR_COUNT,
+            );
             segment = checkSegment(reader, segment, coverage, level, nextHeight);
           } catch (error) {
             if (coverage === "last" || segment.length === 1 || error instanceof FrozenError) throw error;

@@ -69,7 +69,14 @@ export class LagMonitor {
   }
 
   /** Returns the result of `work`, unless that takes over `delayMs` and one of `others` proves `height` well before it. */
-  async rejectIfBehind<T>(work: Promise<T>, height: number, others: Endpoint[], delayMs: number): Promise<T> {
+  async rejectIfBehind<T>(
+    work: Promise<T>,
+    height: number,
+    others: Endpoint[],
+    delayMs: number,
+    maxOpenCount = Infinity,
+  ): Promise<T> {
+    const polled = new Set<Endpoint>();
     const controller = new AbortController();
     const { signal } = controller;
     const poll = async (): Promise<never> => {
@@ -77,7 +84,12 @@ export class LagMonitor {
         const highest = this.#highest;
         const endpoint = others[this.#checkCount++ % others.length] as Endpoint;
         const isBehind = highest !== undefined && highest.height >= height;
-        if (!isBehind) this.#fetchHeight(endpoint, height, signal).catch(() => {});
+        if (!isBehind && polled.size < maxOpenCount) {
+          polled.add(endpoint);
+          this.#fetchHeight(endpoint, height, signal)
+            .catch(() => {})
+            .finally(() => polled.delete(endpoint));
+        }
         await sleep(POLL_INTERVAL_MS, signal);
         if (isBehind)
           throw new FrozenError(highest.endpoint, `no block, while ${highest.endpoint.url} has one`);

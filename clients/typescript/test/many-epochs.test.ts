@@ -131,13 +131,18 @@ test("reads and streams leave an endpoint that prolongs the search for a false e
   const chain = new LongChain(0, []);
   const liar = serveFinality(chain.buildProof(2 ** 53 - 1, 1).finality, () => {});
   const correct = serveFinality(chain.buildProof(1).finality, chain.handler);
-  for (const isStream of [false, true]) {
-    const { client, endpoints, errors } = await startEndpoints(context, [liar, correct], {}, chain.genesis);
+  const broken: RequestListener = (request) => request.socket.destroy();
+  for (const [isStream, handlers] of [
+    [false, [liar, correct]],
+    [true, [liar, correct]],
+    [true, [liar, broken, broken, correct]],
+  ] as const) {
+    const { client, endpoints, errors } = await startEndpoints(context, [...handlers], {}, chain.genesis);
     const controller = new AbortController();
     context.after(() => controller.abort());
     const stream = client.follow({ fromHeight: 1, signal: controller.signal });
     const served = isStream ? (await stream.next()).value : await client.getLatestFinality();
-    assert.equal(served?.endpoint, endpoints[1]);
+    assert.equal(served?.endpoint, endpoints.at(-1));
     assert.deepEqual(
       errors.filter((error) => !error.includes("no block, while")),
       [],
