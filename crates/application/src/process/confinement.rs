@@ -163,8 +163,9 @@ fn list_key_directories(private: &BTreeSet<PathBuf>) -> io::Result<BTreeSet<Path
 /// Returns the locations of the paths that `words` refer to, and of their ancestors.
 fn list_named_paths(words: &[String], protected: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
     let parts = words.iter().flat_map(|word| word.split([' ', '=']).chain([word.as_str()]));
-    // A word may be a shell script.
-    let is_separator = |character: char| character.is_ascii_whitespace() || ";&|<>()`\"'".contains(character);
+    // A word may be a shell script, a list of paths or a URL.
+    let is_separator =
+        |character: char| character.is_ascii_whitespace() || ";&|<>()`\"':,".contains(character);
     let parts = parts.flat_map(|part| part.split(is_separator).chain([part]));
     let paths = Vec::from_iter(parts.filter_map(|part| path::absolute(part).ok()));
     let locate = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
@@ -413,7 +414,7 @@ mod tests {
     fn empty_directory_beside_the_nodes_is_private_unless_the_command_names_it() {
         assert!(!can_read_later_file("etc/empty/control.token", "state"));
         assert!(can_read_later_file("etc/empty/cache", "etc/empty"));
-        for suffix in ["; exec application", ">&2", "<&0", ")", "`", "\tname"] {
+        for suffix in ["; exec application", ">&2", "<&0", ")", "`", "\tname", ":/lib", ",other"] {
             assert!(can_read_later_file("etc/empty/cache", &format!("etc/empty{suffix}")), "{suffix}");
         }
     }
@@ -491,6 +492,7 @@ mod tests {
             "cp -p script copy && ./copy",
             "chmod 600 /proc/self/fd/0 < copy && test ! -x copy",
             "perl -e 'chmod(0700, *STDIN) or die' < copy && test -x copy",
+            "chmod 600 /dev/fd/0 < copy && test ! -x copy",
             "chmod 700 . && chmod 640 $(mktemp)",
         ];
         assert_eq!(list_successes(&allowed), allowed);

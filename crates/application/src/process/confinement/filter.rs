@@ -5,7 +5,7 @@
 use std::{
     collections::BTreeMap,
     env, io,
-    os::fd::{FromRawFd, OwnedFd},
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
 };
 
 use libc::c_long;
@@ -16,6 +16,8 @@ const SYS_FCHMODAT2: c_long = 452;
 const SYS_SETXATTRAT: c_long = 463;
 /// Marks the calls of the x32 ABI, which have the architecture of x86-64.
 const X32_BIT: c_long = 0x4000_0000;
+/// The supervisor wakes on the caller's core.
+const SYNC_WAKE_UP: u64 = 1;
 const IOPRIO_WHO_PROCESS: u32 = 1;
 
 #[derive(Clone, Copy)]
@@ -90,11 +92,19 @@ pub fn install_filter() -> io::Result<OwnedFd> {
     let program =
         libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr().cast() };
     rustix::thread::set_no_new_privs(true)?;
-    let (operation, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
-    // SAFETY: `program` describes `instructions`, which have the kernel's layout and outlive the call.
-    match unsafe { libc::syscall(libc::SYS_seccomp, operation, flags, &raw const program) } {
-        ..0 => Err(io::Error::last_os_error()),
-        // SAFETY: The kernel has just opened this descriptor, with `O_CLOEXEC`.
-        descriptor => Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
-    }
+    let install = |flags: libc::c_ulong| {
+        let (operation, flags) =
+            (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | flags);
+        // SAFETY: `program` describes `instructions`, which have the kernel's layout and outlive the call.
+        match unsafe { libc::syscall(libc::SYS_seccomp, operation, flags, &raw const program) } {
+            ..0 => Err(io::Error::last_os_error()),
+            // SAFETY: The kernel has just opened this descriptor, with `O_CLOEXEC`.
+            descriptor => Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
+        }
+    };
+    // From Linux 5.19 on, a signal interrupts a call only until the supervisor has received it.
+    let listener = install(libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV).or_else(|_| install(0))?;
+    // SAFETY: The argument is an integer. Before Linux 6.6 it fails, and the supervisor only wakes later.
+    unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP) };
+    Ok(listener)
 }

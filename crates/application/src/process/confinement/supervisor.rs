@@ -74,8 +74,12 @@ fn open_target(process: &Path, descriptor: i32, path: &Path, flags: i32) -> io::
         (flags & libc::AT_EMPTY_PATH != 0).then_some(directory).ok_or(Errno::NOENT)?
     } else {
         open_flags.set(OFlags::NOFOLLOW, flags & libc::AT_SYMLINK_NOFOLLOW != 0);
-        // The C library names a descriptor that way.
-        path.strip_prefix("/proc/self").map_or_else(|_| directory.join(path), |rest| process.join(rest))
+        // These would name the node's own descriptors.
+        match (path.strip_prefix("/proc/self"), path.strip_prefix("/dev/fd")) {
+            (Ok(rest), _) => process.join(rest),
+            (_, Ok(rest)) => process.join("fd").join(rest),
+            _ => directory.join(path),
+        }
     };
     Ok(rustix::fs::open(path, open_flags, Mode::empty())?.into())
 }
