@@ -144,6 +144,9 @@ fn describe_stream_failure(failure: &Failure) -> String {
     }
 }
 
+/// The last field is the process id that the upstream has reported.
+type BatchAnswers = (StreamKey, Vec<Answer>, Option<u64>);
+
 struct Driver<'a> {
     node: &'a mut Node,
     follower: Follower,
@@ -152,7 +155,7 @@ struct Driver<'a> {
     /// The rate of nonces and their timeout bound these.
     nonce_answers: FuturesUnordered<LocalBoxFuture<'a, FollowerInput>>,
     forwarder: Forwarder,
-    forward_answers: FuturesUnordered<LocalBoxFuture<'a, (StreamKey, Vec<Answer>, Option<u64>)>>,
+    forward_answers: FuturesUnordered<LocalBoxFuture<'a, BatchAnswers>>,
     chunk_posts: FuturesUnordered<LocalBoxFuture<'a, ()>>,
     /// For both together. Chunks get half of it at most.
     forward_limit: usize,
