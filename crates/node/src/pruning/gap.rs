@@ -18,10 +18,12 @@ use super::{
 };
 use crate::ceremony::{CeremonyFiles, read_epoch};
 
-/// It is empty. From its creation on, only the rules widen the gap.
+/// From its creation on, only the rules widen the gap.
 ///
-/// No node creates it beside an empty log, so there it is an operator's confirmation that blocks are lost.
+/// Invariant: only an operator creates an empty one, which confirms that blocks are lost.
 const FILE_NAME: &str = "gap.confirmed";
+/// A file with any content describes one log, and is obsolete once that is lost.
+const NODE_CONTENT: &[u8] = b"written by the node for its present log\n";
 
 pub fn is_gap_confirmed(directory: &Path, reader: &Reader) -> bool {
     reader.get_earliest_height() == Height(1) || has_gap_confirmation(directory)
@@ -31,9 +33,24 @@ pub fn has_gap_confirmation(directory: &Path) -> bool {
     directory.join(FILE_NAME).exists()
 }
 
+fn has_node_confirmation(directory: &Path) -> bool {
+    fs::metadata(directory.join(FILE_NAME)).is_ok_and(|metadata| metadata.len() > 0)
+}
+
+/// Also replaces an operator's file, so that it applies to no later log.
 pub fn record_confirmed_gap(directory: &Path) -> Result<()> {
-    let path = directory.join(FILE_NAME);
-    if path.exists() { Ok(()) } else { Ok(replace_public_file(&path, &[])?) }
+    if !has_node_confirmation(directory) {
+        replace_public_file(&directory.join(FILE_NAME), NODE_CONTENT)?;
+    }
+    Ok(())
+}
+
+/// Removes the file of a lost log, so that a file beside an empty log is an operator's.
+pub fn remove_obsolete_confirmation(directory: &Path, reader: &Reader) -> Result<()> {
+    if reader.get_tip_height() == Height::ZERO && has_node_confirmation(directory) {
+        forget_confirmed_gap(directory)?;
+    }
+    Ok(())
 }
 
 /// The skip that follows syncs the directory.

@@ -28,7 +28,7 @@ use crate::{
         checkpoints::fetch_agreed_checkpoint,
         gap::{
             find_unarchived_height, forget_confirmed_gap, has_gap_confirmation, is_gap_confirmed,
-            record_confirmed_gap,
+            record_confirmed_gap, remove_obsolete_confirmation,
         },
         rules::{Limit, Rules, SLACK_DIVISOR},
     },
@@ -118,6 +118,7 @@ async fn run_sync(
     };
     let describe_limit = |limit, first_height| describe_limit(limit, first_height, checkpoint_error.as_ref());
 
+    remove_obsolete_confirmation(&config.data_dir, &reader)?;
     let accepts_loss = has_gap_confirmation(&config.data_dir);
     // An earlier run may have skipped blocks against the rules, and stored a false checkpoint.
     if needs_confirmation && !is_gap_confirmed(&config.data_dir, &reader) {
@@ -195,7 +196,7 @@ async fn run_sync(
         if first_height > next_height.max(epoch_first_height) {
             files.write_checkpoint(&checkpoint)?;
         }
-        // Beside an empty log, the file would make a repetition accept a loss.
+        // The file describes a log, so it follows the first block.
         if needs_confirmation && first_height > next_height {
             copier.copy_heights(first_height, first_height).await?;
             record_confirmed_gap(&config.data_dir)?;

@@ -40,6 +40,15 @@ impl Chain {
         fs::remove_dir_all(self.get_path(node, "data")).unwrap();
     }
 
+    fn delete_segments(&self, node: usize) {
+        for entry in fs::read_dir(self.get_path(node, "data")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "log") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    }
+
     /// Stores `checkpoint` as `sync-state` of release 0.5.0 did for a lying endpoint.
     fn write_checkpoint(&self, node: usize, checkpoint: &Checkpoint) {
         let chain_id = wait_for_status(&self.get_url(0), |_| true).chain_id.unwrap();
@@ -215,13 +224,27 @@ fn block_that_no_node_has_stops_no_pruning_and_no_confirmed_restore() {
     wait_for_damage(&chain);
     VALIDATORS.into_iter().for_each(|node| _ = chain.wait_for_earliest_height(node, next_height));
 
-    chain.erase_data(3);
     let command = format!("sync-state --config node-3/config.toml --endpoint {}", chain.get_url(0));
-    for _ in 0..2 {
-        chain.workspace.spawn(&command).assert_exit(1, "create the empty file `gap.confirmed`");
-    }
-    fs::write(chain.get_path(3, "data/gap.confirmed"), "").unwrap();
-    assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() > Some(height));
+    let assert_consent_is_required = |chain: &Chain| {
+        for _ in 0..2 {
+            chain.workspace.spawn(&command).assert_exit(1, "create the empty file `gap.confirmed`");
+        }
+    };
+    let restore_with_consent = |chain: &Chain| {
+        assert_consent_is_required(chain);
+        chain.run_program("touch node-3/data/gap.confirmed");
+        assert!(chain.sync_state(3, 0)["earliest_height"].as_u64() > Some(height));
+    };
+    // Neither the node's own file nor an operator's used one is a consent after the loss of the log.
+    chain.kill_nodes(&[3]);
+    assert!(chain.get_path(3, "data/gap.confirmed").exists());
+    chain.delete_segments(3);
+    restore_with_consent(&chain);
+    chain.delete_segments(3);
+    assert_consent_is_required(&chain);
+
+    fs::remove_dir_all(chain.get_path(3, "data")).unwrap();
+    restore_with_consent(&chain);
     chain.spawn_nodes(&[3]);
     chain.wait_for_metric(3, "tiercert_damaged_files", 0.0);
 }
