@@ -111,7 +111,7 @@ impl Node {
         let (command_sender, commands) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let application =
             start_application(&config, &genesis, log.get_state().tip.as_ref(), &ledger, &command_sender)?;
-        start_pruning(resources.clone(), archives, application.as_ref())?;
+        start_pruning(resources.clone(), &ceremony, archives, application.as_ref())?;
         let ((api_stop, api_stopped), api_config) = (oneshot::channel::<()>(), config.api.clone());
         let descriptors =
             Descriptors::new(api_config.limits.max_connections, ledger.get_epoch_info().members.len());

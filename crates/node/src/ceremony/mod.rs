@@ -85,6 +85,11 @@ impl CeremonyThread {
             .cloned()
     }
 
+    /// Whether the thread has written its last checkpoint of `epoch`.
+    pub fn has_finished_epoch(&self, epoch: Epoch) -> bool {
+        self.mailbox.state.lock().derived_epoch > Some(epoch)
+    }
+
     /// Returns the epoch after `current` as the running change lists it, without its new threshold keys.
     pub fn find_draft(&self, current: Epoch) -> Option<Arc<EpochInfo>> {
         self.mailbox.state.lock().draft.clone().filter(|draft| draft.epoch == current + 1)

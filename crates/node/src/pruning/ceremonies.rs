@@ -20,7 +20,7 @@ use super::{
     checkpoints::{fetch_agreed_checkpoint, fetch_checkpoint},
     hedging::fetch_from_any,
 };
-use crate::ceremony::{CeremonyFiles, attach_stored_blocks, find_dealing_epoch, read_epoch};
+use crate::ceremony::{CeremonyFiles, CeremonyThread, attach_stored_blocks, find_dealing_epoch, read_epoch};
 
 /// The copies are read again at this interval, which finds damage.
 const CHECK_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -29,8 +29,8 @@ pub struct CeremonyKeeper {
     reader: Reader,
     genesis: Arc<Genesis>,
     files: Arc<CeremonyFiles>,
-    /// That of a running node, which learns of damage.
-    ledger: Option<Arc<Ledger>>,
+    /// Those of a running node. The ledger learns of damage.
+    node: Option<(Arc<Ledger>, CeremonyThread)>,
     /// The log's epoch at the last complete check of the copies, the epoch that dealt its shares, and the time.
     checked: Option<(Epoch, Option<Epoch>, Instant)>,
     /// The source that has supplied the latest file.
@@ -42,14 +42,14 @@ impl CeremonyKeeper {
         reader: Reader,
         genesis: Arc<Genesis>,
         files: Arc<CeremonyFiles>,
-        ledger: Option<Arc<Ledger>>,
+        node: Option<(Arc<Ledger>, CeremonyThread)>,
     ) -> Self {
-        Self { reader, genesis, files, ledger, checked: None, preferred_index: Cell::new(0) }
+        Self { reader, genesis, files, node, checked: None, preferred_index: Cell::new(0) }
     }
 
     /// Returns `sources`, for a file that the node lacks. Store votes pause from now on, until a check is complete.
     fn report_loss<'a>(&self, sources: Option<&'a Endpoints>) -> Result<&'a Endpoints> {
-        self.ledger.iter().for_each(|ledger| ledger.set_ceremony_damage(true));
+        self.node.iter().for_each(|(ledger, _)| ledger.set_ceremony_damage(true));
         sources.context("the configuration lists neither `archives` nor `upstreams`")
     }
 
@@ -122,12 +122,21 @@ impl CeremonyKeeper {
     ) -> Result<Option<Height>> {
         let (info, first_height) = read_epoch(&self.genesis, &self.reader, epoch)?;
         let next_start = self.reader.read_epoch_start(epoch + 1)?.context("the next epoch is not stored")?;
+        // Read before the file, which the thread writes before it finishes the epoch.
+        let is_finished = self.node.as_ref().is_some_and(|(_, thread)| thread.has_finished_epoch(epoch));
         let stored = self.read_checkpoint(epoch);
         let stored_height = stored.as_ref().map_or(first_height, |stored| stored.next_height);
-        let start_height = if stored.is_some_and(|stored| stored.has_started_change()) {
+        let start_height = if stored.as_ref().is_some_and(Checkpoint::has_started_change) {
             self.copy_blocks(stored_height, &next_start, sources).await.map(|()| stored_height)?
         } else if stored_height >= self.reader.get_earliest_height() {
-            return Ok(Some(stored_height));
+            if !is_finished {
+                return Ok(Some(stored_height));
+            }
+            // The thread does not return to a finished epoch, so it would never write the lost file again.
+            let first_checkpoint = stored.unwrap_or_else(|| Checkpoint::new(epoch, first_height));
+            let checkpoint = self.replay_ceremony(&info, first_checkpoint, &next_start)?;
+            self.copy_blocks(checkpoint.next_height, &next_start, sources).await?;
+            self.files.write_checkpoint(&checkpoint).map(|()| checkpoint.next_height)?
         } else {
             let fetch = async |sources: &Endpoints, index| {
                 let heights = first_height..=next_start.last_header.get_height();
@@ -136,7 +145,8 @@ impl CeremonyKeeper {
                     fetch_checkpoint(sources, index, (&self.genesis.chain_id, &info), is_plausible).await?;
                 ensure!(checkpoint.has_started_change(), "its checkpoint precedes the ceremony");
                 self.copy_blocks(checkpoint.next_height, &next_start, Some(sources)).await?;
-                self.verify_ceremony(&info, &checkpoint, &next_start).map(|()| checkpoint)
+                // No signature covers the height of another node's checkpoint, so only a replay verifies it.
+                self.replay_ceremony(&info, checkpoint.clone(), &next_start).map(|_| checkpoint)
             };
             let checkpoint = self
                 .fetch_lost_file(sources, fetch)
@@ -147,28 +157,35 @@ impl CeremonyKeeper {
         self.files.remove_blocks_below(start_height).map(|()| None)
     }
 
-    /// No signature covers the height of another node's `checkpoint`, so only a replay shows that it yields the shares.
-    fn verify_ceremony(
+    /// Replays the blocks from `checkpoint` to the end of its epoch, and returns the last checkpoint. Fails unless they
+    /// yield the shares of `next_start`.
+    fn replay_ceremony(
         &self,
         info: &Arc<EpochInfo>,
-        checkpoint: &Checkpoint,
+        checkpoint: Checkpoint,
         next_start: &EpochStart,
-    ) -> Result<()> {
-        let ceremony = Ceremony::new(&self.genesis, info.clone(), checkpoint.clone());
+    ) -> Result<Checkpoint> {
+        let first_height = checkpoint.next_height;
+        let ceremony = Ceremony::new(&self.genesis, info.clone(), checkpoint);
         let mut ceremony = attach_stored_blocks(ceremony, &self.reader, &self.files);
-        for height in checkpoint.next_height.iter_through(next_start.last_header.get_height()) {
-            let block = self
-                .files
-                .read_block(height)?
-                .with_context(|| format!("the copy of height {height} is lost"))?;
+        for height in first_height.iter_through(next_start.last_header.get_height()) {
+            let block = self.read_block(height)?;
             ceremony.apply_block(&block.header, &block.system_data)?;
         }
         ensure!(
             ceremony.get_next_epoch().is_some_and(|next| next.members == next_start.info.members),
-            "its checkpoint at height {} does not lead to the next epoch",
-            checkpoint.next_height
+            "its checkpoint at height {first_height} does not lead to the next epoch"
         );
-        Ok(())
+        Ok(ceremony.get_checkpoint().clone())
+    }
+
+    /// Reads the copy of `height`, or the log's block if the copy is missing or damaged.
+    fn read_block(&self, height: Height) -> Result<CeremonyBlock> {
+        if let Ok(Some(block)) = self.files.read_block(height) {
+            return Ok(block);
+        }
+        let stored = self.reader.read_final(height)?;
+        Ok(CeremonyBlock::from(&*stored.with_context(|| format!("height {height} is not stored"))?.block))
     }
 
     /// Copies the blocks from `first_height` to the last one before `next_start`, unless their copies are intact.

@@ -30,7 +30,11 @@ use self::{
     gap::{confirm_gap, record_confirmed_gap},
     rules::{Limit, Rules},
 };
-use crate::{ceremony::Resources, threads::spawn_thread, ticker::Ticker};
+use crate::{
+    ceremony::{CeremonyThread, Resources},
+    threads::spawn_thread,
+    ticker::Ticker,
+};
 
 /// Each step deletes at most one segment.
 const STEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -61,6 +65,7 @@ struct Pruner {
 /// Without `archives`, it only checks what a pruned log needs. Store votes wait for its first check.
 pub fn start_pruning(
     resources: Resources,
+    ceremony: &CeremonyThread,
     archives: Option<Endpoints>,
     application: Option<&Arc<ApplicationHost>>,
 ) -> Result<()> {
@@ -74,7 +79,7 @@ pub fn start_pruning(
     let urls = files.config.list_history_urls();
     let sources = (!urls.is_empty()).then(|| Endpoints::new(&urls, Options::default())).transpose()?;
     let segments = SegmentPruner::new(reader.clone());
-    let ceremonies = CeremonyKeeper::new(reader, genesis, files, Some(ledger.clone()));
+    let ceremonies = CeremonyKeeper::new(reader, genesis, files, Some((ledger.clone(), ceremony.clone())));
     let application = application.map(Arc::downgrade);
     let mut pruner =
         Pruner { resources, archives, sources, application, ceremonies, segments, is_gap_confirmed: false };

@@ -308,6 +308,27 @@ fn nodes_prune_only_behind_an_archive_and_a_lost_disk_recovers_its_share_from_a_
 }
 
 #[test]
+fn running_node_derives_a_lost_checkpoint_of_the_dealing_epoch_from_its_log_and_prunes() {
+    let mut chain = Chain::new();
+    chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", None);
+    chain.change_members(&VALIDATORS, "--refresh-shares");
+    let epoch = fetch_json(&format!("{}/v1/epochs/1", chain.get_url(0)));
+    let first_height = epoch["finality"]["header"]["height"].as_u64().unwrap() + 1;
+    chain.kill_nodes(&[ARCHIVE]);
+    chain.list_archive(0, ARCHIVE);
+    chain.correct_clocks(&VALIDATORS);
+    chain.wait_for_members();
+
+    let path = chain.get_path(0, "data/ceremony-0.checkpoint");
+    let expected_bytes = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert_eq!(wait_for("the checkpoint", || fs::read(&path).ok()), expected_bytes);
+    chain.edit_file(ARCHIVE, "config.toml", |text| text.replace(CLOCK_FAULT, ""));
+    chain.spawn_nodes(&[ARCHIVE]);
+    chain.wait_for_earliest_height(0, first_height);
+}
+
+#[test]
 fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
     let mut chain = Chain::new();
     let command = chain.start_ledger_in_past();
