@@ -184,8 +184,10 @@ fn a_backup_of_the_keys_from_before_a_move_is_restored_as_written() {
     operators.stop_node(3);
     operators.run_commands(3, "rm -r /etc/tiercert /var/lib/tiercert && mv backup /etc/tiercert");
     let page = read_repository_file("docs/recovery.md").replace('\n', " ");
-    assert!(page.contains("copy another operator's `genesis.json` and check `listen_address`"));
-    operators.run_commands(3, "cp etc-0/genesis.json /etc/tiercert");
+    assert!(page.contains(
+        "copy another operator's `genesis.json` and any `genesis.json.addresses`, and check `listen_address`"
+    ));
+    operators.run_commands(3, "cp etc-0/genesis.json etc-0/genesis.json.addresses /etc/tiercert");
     operators.run_commands(
         3,
         "sed -i s/validator.example.com:9600/moved.example.com:9601/ /etc/tiercert/config.toml",
