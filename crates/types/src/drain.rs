@@ -40,7 +40,7 @@ pub enum DrainError {
     #[error(
         "a running change has this validator's attestation, and could begin the next epoch with {running_count} running \
          validators, where finality needs {threshold}: start the stopped ones, repair any application that is not \
-         ready, or finish or replace the change"
+         ready, upgrade any joiner of release 0.5.0, or finish or replace the change"
     )]
     NextQuorumAtRisk { running_count: usize, threshold: usize },
     #[error(

@@ -23,6 +23,8 @@ use crate::{
 
 /// The number of every [`Engine::ping_peer`]. The pings that tell processes apart begin at 1, and are always answered.
 const AVAILABILITY_PING: u64 = 0;
+/// The number of its answer. Release 0.5.0 echoes every ping in any state, so an echo shows no availability.
+const AVAILABILITY_PONG: u64 = u64::MAX;
 
 /// What one connection has shown about the process at its other end.
 #[derive(Default)]
@@ -100,14 +102,17 @@ impl Engine {
 
     pub(super) fn handle_ping(&mut self, id: SocketId, peer: PeerSlot, number: u64) {
         if self.is_available || number != AVAILABILITY_PING {
+            let number = if number == AVAILABILITY_PING { AVAILABILITY_PONG } else { number };
             self.connections[id].queue_control(Control::Pong(number));
             self.schedule_write(peer);
         }
     }
 
     pub(super) fn handle_pong(&mut self, id: SocketId, peer: PeerSlot, number: u64) {
-        if number == AVAILABILITY_PING {
+        if number == AVAILABILITY_PONG {
             self.peers[peer].pinged_at = None;
+        }
+        if matches!(number, AVAILABILITY_PING | AVAILABILITY_PONG) {
             return;
         }
         self.connections[id].instance.answered_ping = number;
@@ -164,5 +169,50 @@ impl Engine {
     fn has_two_instances(&self, ids: &[SocketId]) -> bool {
         ids.windows(2)
             .any(|pair| self.connections[pair[0]].instance.id != self.connections[pair[1]].instance.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tiercert_types::{EpochInfo, Member};
+
+    use super::*;
+    use crate::{EpochSettings, NetworkConfig, PeerInfo, SUPPORTED_PROTOCOL_VERSIONS};
+
+    #[test]
+    fn echo_of_release_0_5_0_does_not_answer_an_availability_ping() {
+        let info = EpochInfo {
+            protocol_version: 0,
+            epoch: Epoch::ZERO,
+            share_width: 1,
+            group_key: Default::default(),
+            parameters: Default::default(),
+            retain_blocks: None,
+            members: vec![Member::default(); 4],
+        };
+        let mut engine = Engine::new(NetworkConfig {
+            chain_id: Default::default(),
+            transport_seed: [1; 32],
+            listen_address: "127.0.0.1:0".parse().unwrap(),
+            protocol_versions: SUPPORTED_PROTOCOL_VERSIONS.into(),
+            max_message_bytes: 1 << 20,
+            settings: EpochSettings::new(&info, 1 << 20),
+            shaping: Default::default(),
+            use_datagrams: false,
+        })
+        .unwrap();
+        let (id, listener) = (info.members[0].get_peer_id(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let (name, region) = ("joiner".into(), "region".into());
+        engine.set_peers(&[PeerInfo { id, name, address, fallback_address: None, region }]);
+        let peer = engine.slots[&id];
+
+        engine.ping_peer(id);
+        for (number, is_answer) in [(AVAILABILITY_PING, false), (AVAILABILITY_PONG, true)] {
+            engine.handle_pong(0, peer, number);
+            assert_eq!(engine.peers[peer].pinged_at.is_none(), is_answer, "number {number}");
+        }
     }
 }
