@@ -160,6 +160,11 @@ impl Chain {
         self.spawn_nodes(nodes);
     }
 
+    fn fetch_first_height(&self, epoch: u64) -> u64 {
+        let handover = fetch_json(&format!("{}/v1/epochs/{epoch}", self.get_url(0)));
+        handover["finality"]["header"]["height"].as_u64().unwrap() + 1
+    }
+
     fn wait_for_earliest_height(&self, node: usize, height: u64) -> u64 {
         wait_for_status(&self.get_url(node), |status| status.earliest_height >= height).earliest_height
     }
@@ -312,8 +317,7 @@ fn running_node_derives_a_lost_checkpoint_of_the_dealing_epoch_from_its_log_and_
     let mut chain = Chain::new();
     chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", None);
     chain.change_members(&VALIDATORS, "--refresh-shares");
-    let epoch = fetch_json(&format!("{}/v1/epochs/1", chain.get_url(0)));
-    let first_height = epoch["finality"]["header"]["height"].as_u64().unwrap() + 1;
+    let first_height = chain.fetch_first_height(1);
     chain.kill_nodes(&[ARCHIVE]);
     chain.list_archive(0, ARCHIVE);
     chain.correct_clocks(&VALIDATORS);
@@ -426,7 +430,7 @@ fn forced_handover_resumes_a_pruned_chain_and_its_application() {
     let (mut chain, lost_nodes) = (Chain::new(), [0, 1]);
     chain.start_ledger_in_past();
     chain.change_members(&VALIDATORS, "--refresh-shares");
-    let first_height = wait_for_status(&chain.get_url(0), |_| true).full_height;
+    let first_height = chain.fetch_first_height(1);
     wait_for_status(&chain.get_url(ARCHIVE), |status| status.archived_height > first_height + 60);
     VALIDATORS.into_iter().for_each(|node| chain.list_archive(node, ARCHIVE));
     chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
