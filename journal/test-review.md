@@ -68,3 +68,13 @@ A model that wrote none of the four commits ran each old check again, with its o
 
 `chain_whose_directories_are_all_moved_*` failed in 2 of its first 5 runs beside a simulator and two other suites. A validator that started late had not voted when it was killed,
 so `mark-current` rightly asked for `--never-started`. The test now waits until all four logs are confirmed. Its steps and assertions are unchanged.
+
+## Five tests that failed a correct product
+
+| Test | Why it could fail | Now |
+|---|---|---|
+| `each_message_arrives_once_despite_loss_*` | After a lost race at 10% loss, the messages for 50% went over TCP, and none fell back. It failed once in 600 runs alone, and once in 10 runs of its suite | Each loss rate starts on a path that prefers datagrams. It passed 600 of 600 runs |
+| `assert_path_in_use_survives_a_short_outage_*` | An overdue datagram starts a race over the stream, which is then not idle in the outage | Such an outage is repeated before any check. A keepalive that gives up after one probe still fails the test |
+| `a_fast_endpoint_that_refuses_part_of_a_batch_*` | The whole search had 1.5 s | The slow endpoint takes 30 s for a block, and the search must still take less than that. One round of repetitions instead of three still fails the test |
+| `http2_clients_hold_bounded_memory_*` | The server closed the idle small connection if a case took longer than `io_timeout_ms` | That timeout is 600 s, so it does not free the others' memory either |
+| The transport tests that listen on `::1` or `::` | Their port was reserved only on 127.0.0.1 | It is reserved on every address of both families |

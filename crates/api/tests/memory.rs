@@ -86,7 +86,12 @@ async fn http2_clients_hold_bounded_memory_and_small_connections_continue() {
     ];
     let mut excesses = Vec::new();
     for (name, stream_count, frames) in cases {
-        let limits = Limits { max_connection_bytes: MAX_CONNECTION_BYTES, ..Limits::default() };
+        // The small connection sends no request until a case has ended, which may take longer than the default timeout.
+        let limits = Limits {
+            max_connection_bytes: MAX_CONNECTION_BYTES,
+            io_timeout_ms: 600_000,
+            ..Limits::default()
+        };
         let mut validator = Validator::start_with_limits(limits);
         validator.save_block(None, &validator::build_transactions(1, 60_000));
         let mut sender = connect_http2(validator.address, 65_535).await;

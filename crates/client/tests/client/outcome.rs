@@ -283,7 +283,8 @@ async fn a_fast_endpoint_is_left_only_if_it_refuses_most_of_a_batch() {
 /// The first endpoint refuses 10 of 16 blocks once.
 #[tokio::test]
 async fn a_fast_endpoint_that_refuses_part_of_a_batch_is_not_left_for_a_slow_one() {
-    let block_delay = Duration::from_millis(1500);
+    // One block from the slow endpoint takes longer than the whole search does on any machine.
+    let block_delay = LONG_TIMEOUT / 2;
     let behaviors = [Behavior::Overloaded, Behavior::DelayingBlocks(block_delay)];
     let options = Options { probe_delay: SHORT_TIMEOUT, ..get_options() };
     let (client, [fast, _slow]) = start_endpoints(&CHAIN, behaviors, options);

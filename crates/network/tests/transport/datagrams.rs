@@ -63,6 +63,9 @@ async fn each_message_arrives_once_despite_loss_reordering_and_duplication() {
     let jitter = Duration::from_millis(3);
     let (mut cluster, relay) = start_relayed(2, Conditions::default()).await;
     for loss_rate in [0.01, 0.1, 0.5] {
+        // The previous `loss_rate` may have made the path prefer TCP, which the relay does not impair.
+        relay.set_conditions(Conditions::default());
+        wait_for_paths(&mut cluster, 1).await;
         relay.set_conditions(Conditions { loss_rate, duplicate_rate: 0.05, jitter, ..Conditions::default() });
         check_delivery(&mut cluster, 0, 1, &[100, 3000, 20_000].repeat(30)).await;
     }

@@ -1,7 +1,7 @@
 //! A genesis on reserved loopback ports, and networks that are driven together on one thread.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::LazyLock,
     time::{Duration, Instant},
 };
@@ -32,13 +32,23 @@ pub fn get_id(index: u32) -> PeerId {
     KEYS[index as usize].0
 }
 
-/// Returns a bound socket that refuses connections, and lets a listener bind the same port.
+/// Returns a bound socket that refuses connections, and lets a listener bind the same port. That port is free on every
+/// address of both families, since some tests listen on others than the returned one.
 pub fn reserve_port() -> (Socket, SocketAddr) {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let bind_wildcard = |host: IpAddr| {
+        let address = SocketAddr::new(host, 0);
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        if host.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.bind(&address.into()).map(|()| socket)
+    };
+    let socket = bind_wildcard(Ipv6Addr::UNSPECIFIED.into())
+        .or_else(|_| bind_wildcard(Ipv4Addr::UNSPECIFIED.into()))
+        .unwrap();
     socket.set_reuse_address(true).unwrap();
-    let address = socket.local_addr().unwrap().as_socket().unwrap();
-    (socket, address)
+    let port = socket.local_addr().unwrap().as_socket().unwrap().port();
+    (socket, (Ipv4Addr::LOCALHOST, port).into())
 }
 
 pub struct Node {

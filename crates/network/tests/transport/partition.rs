@@ -112,8 +112,23 @@ async fn send_votes_until(cluster: &mut Cluster, start: Instant, end_ms: u128) -
     message_count
 }
 
+/// Returns whether either end of an established stream to `address` has bytes in its send queue.
+fn has_unacknowledged_data(address: SocketAddr) -> bool {
+    const ESTABLISHED: &str = "01";
+    let port = format!(":{:04X}", address.port());
+    fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+        let [_, local, remote, state, queues, ..] = Vec::from_iter(line.split_whitespace())[..] else {
+            return false;
+        };
+        (local.ends_with(&port) || remote.ends_with(&port))
+            && state == ESTABLISHED
+            && !queues.starts_with("00000000:")
+    })
+}
+
 /// Drops TCP for 1.4 s, around the time at which it probes a stream that has been idle since it opened. Returns the
-/// number of messages sent, or `None` if the test's thread ran so late that the outage missed that probe, or was long.
+/// number of messages sent, or `None` if the test's thread ran so late that the outage missed that probe, or was long,
+/// or that an overdue datagram started a race over the stream.
 async fn run_short_outage() -> Option<(Cluster, usize)> {
     let mut cluster = Cluster::new(2);
     (0..2).for_each(|index| start_node(&mut cluster, index));
@@ -125,8 +140,9 @@ async fn run_short_outage() -> Option<(Cluster, usize)> {
     set_packet_loss_by_type(cluster.get_address(1), Type::STREAM, true);
     let covers_probe = dialed_at.elapsed().as_millis() < 10_000;
     message_count += send_votes_until(&mut cluster, start, 10_900).await;
+    let is_idle = !has_unacknowledged_data(cluster.get_address(1));
     set_packet_loss_by_type(cluster.get_address(1), Type::STREAM, false);
-    if !covers_probe || start.elapsed().as_millis() >= 11_900 {
+    if !covers_probe || !is_idle || start.elapsed().as_millis() >= 11_900 {
         return None;
     }
     message_count += send_votes_until(&mut cluster, start, 13_000).await;
@@ -143,7 +159,12 @@ async fn assert_path_in_use_survives_a_short_outage_but_not_a_partition() {
     }
     let (mut cluster, message_count) = outcome.expect("10 outages were off schedule");
     cluster.wait_for_messages(1, message_count).await;
-    assert_eq!((cluster.nodes[1].messages.len(), cluster.get_statistics(0).handshakes), (message_count, 1));
+    let statistics = [0, 1].map(|index| cluster.get_statistics(index));
+    assert_eq!(
+        (cluster.nodes[1].messages.len(), statistics[0].handshakes),
+        (message_count, 1),
+        "{statistics:?}"
+    );
     set_packet_loss(cluster.get_address(1), true);
     cluster.send_control(0, 1, "lost");
     cluster.run_until(|cluster| cluster.nodes[0].reachability == [Event::Unreachable(get_id(1))]).await;
