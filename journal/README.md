@@ -151,6 +151,7 @@ Bugs:
 - [execution-limit-estimate](bug-execution-limit-estimate.md)
 - [follower-aborts-at-exit](bug-follower-aborts-at-exit.md)
 - [follower-refuses-forwarded-batch](bug-follower-refuses-forwarded-batch.md)
+- [follower-reorders-after-upstream-restart](bug-follower-reorders-after-upstream-restart.md)
 - [follower-reorders-client](bug-follower-reorders-client.md)
 - [follower-skips-rejected-resend](bug-follower-skips-rejected-resend.md)
 - [followers-forward-in-a-loop](bug-followers-forward-in-a-loop.md)
@@ -174,10 +175,12 @@ Bugs:
 - [refused-resend-evicts-accepted](bug-refused-resend-evicts-accepted.md)
 - [refused-transfer-keeps-nonce](bug-refused-transfer-keeps-nonce.md)
 - [rejected-entry-disables-resend-order](bug-rejected-entry-disables-resend-order.md)
+- [rejected-transfers-starve-second-level-follower](bug-rejected-transfers-starve-second-level-follower.md)
 - [results-cut-off-for-slow-reader](bug-results-cut-off-for-slow-reader.md)
 - [results-fill-key-directory](bug-results-fill-key-directory.md)
 - [script-operators-hide-named-file](bug-script-operators-hide-named-file.md)
 - [second-level-follower-blocks-client](bug-second-level-follower-blocks-client.md)
+- [signal-interrupts-childs-chmod](bug-signal-interrupts-childs-chmod.md)
 - [slow-clock-rejects-next-nonce](bug-slow-clock-rejects-next-nonce.md)
 - [slow-replication-readers-stop-followers](bug-slow-replication-readers-stop-followers.md)
 - [snapshot-request-stops-application](bug-snapshot-request-stops-application.md)
@@ -325,6 +328,7 @@ Bugs:
 - [drain-assumes-unsampled-joiners](bug-drain-assumes-unsampled-joiners.md)
 - [drain-counts-attester-without-application](bug-drain-counts-attester-without-application.md)
 - [drain-counts-healthy-attesters-as-absent](bug-drain-counts-healthy-attesters-as-absent.md)
+- [drain-counts-old-joiner-without-application](bug-drain-counts-old-joiner-without-application.md)
 - [drain-ignores-pending-change](bug-drain-ignores-pending-change.md)
 - [drain-misses-results-at-long-interval](bug-drain-misses-results-at-long-interval.md)
 - [drain-of-old-follower-claims-refusal](bug-drain-of-old-follower-claims-refusal.md)
@@ -386,6 +390,7 @@ Bugs:
 - [old-first-log-forgets-copy](bug-old-first-log-forgets-copy.md)
 - [remounted-disk-is-rollback](bug-remounted-disk-is-rollback.md)
 - [restart-beside-a-cut-link-halts](bug-restart-beside-a-cut-link-halts.md)
+- [restore-omits-corrected-addresses](bug-restore-omits-corrected-addresses.md)
 - [restore-over-data-confirms-gap](bug-restore-over-data-confirms-gap.md)
 - [restored-segments-never-synced](bug-restored-segments-never-synced.md)
 - [returned-active-log-stays-lost](bug-returned-active-log-stays-lost.md)
@@ -420,8 +425,10 @@ Bugs:
 - [long-gap-hides-missing-segment](bug-long-gap-hides-missing-segment.md)
 - [lost-active-log-hides-missing-segment](bug-lost-active-log-hides-missing-segment.md)
 - [lost-archive-block-prevents-restore](bug-lost-archive-block-prevents-restore.md)
+- [lost-dealing-checkpoint-stops-pruning](bug-lost-dealing-checkpoint-stops-pruning.md)
 - [missing-segment-of-repairs](bug-missing-segment-of-repairs.md): some missing blocks went unnoticed
 - [numeric-file-name-discards-active-log](bug-numeric-file-name-discards-active-log.md)
+- [own-gap-file-counts-as-consent](bug-own-gap-file-counts-as-consent.md)
 - [pruning-trusts-damaged-archive](bug-pruning-trusts-damaged-archive.md)
 - [rate-limit-defeats-sync-state](bug-rate-limit-defeats-sync-state.md)
 - [read-error-erases-log](bug-read-error-erases-log.md)
@@ -546,6 +553,7 @@ Bugs:
 - [browser-batch-never-fails-over](bug-browser-batch-never-fails-over.md)
 - [browser-resend-hides-accepted-batch](bug-browser-resend-hides-accepted-batch.md)
 - [client-failover-reorders-batches](bug-client-failover-reorders-batches.md)
+- [compact-genesis-defeats-every-handover](bug-compact-genesis-defeats-every-handover.md)
 - [compact-genesis-endpoint-sets-timeouts](bug-compact-genesis-endpoint-sets-timeouts.md)
 - [compact-genesis-forged-group-key](bug-compact-genesis-forged-group-key.md)
 - [downloads-stay-in-slow-start](bug-downloads-stay-in-slow-start.md)
@@ -572,6 +580,7 @@ Bugs:
 - [slow-link-duplicate-downloads](bug-slow-link-duplicate-downloads.md)
 - [stream-behind-compression](bug-stream-behind-compression.md): a compressing proxy withheld events
 - [stream-failover-livelock](bug-stream-failover-livelock.md)
+- [submission-alternates-between-refusing-endpoints](bug-submission-alternates-between-refusing-endpoints.md)
 - [submit-times-out-after-many-epochs](bug-submit-times-out-after-many-epochs.md)
 - [typescript-block-body-crash](bug-typescript-block-body-crash.md)
 - [typescript-concurrent-submissions-time-out](bug-typescript-concurrent-submissions-time-out.md)
