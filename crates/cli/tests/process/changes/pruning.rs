@@ -333,6 +333,27 @@ fn running_node_derives_a_lost_checkpoint_of_the_dealing_epoch_from_its_log_and_
 }
 
 #[test]
+#[should_panic(expected = "each block of the stalled change has a file")]
+fn stalled_change_leaves_fewer_files_than_blocks() {
+    const STALLED_BLOCK_COUNT: usize = 50;
+    let mut chain = Chain::new();
+    chain.start_in_past("--block-interval-ms 50 --retain-blocks 5", None);
+    chain.kill_nodes(&[3]);
+    chain.approve_change(&VALIDATORS, "--refresh-shares");
+    let status = chain.wait_for_change(0, |status| status.change.is_some());
+    chain.wait_for_change(0, |later| later.height > status.height + STALLED_BLOCK_COUNT as u64);
+    chain.spawn_nodes(&[3]);
+    chain.wait_for_next_epoch(&VALIDATORS);
+
+    chain.list_archive(0, ARCHIVE);
+    chain.correct_clocks(&[0, 1, 2, 3, ARCHIVE]);
+    chain.wait_for_members();
+    chain.wait_for_earliest_height(0, chain.fetch_first_height(1));
+    let file_count = fs::read_dir(chain.get_path(0, "data/ceremony-blocks")).unwrap().count();
+    assert!(file_count < STALLED_BLOCK_COUNT, "each block of the stalled change has a file: {file_count}");
+}
+
+#[test]
 fn joiner_starts_from_a_snapshot_and_votes_and_an_absent_validator_skips_ahead() {
     let mut chain = Chain::new();
     let command = chain.start_ledger_in_past();
