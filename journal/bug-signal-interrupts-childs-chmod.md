@@ -11,6 +11,9 @@
 **Decision.** The supervisor stays. Without it a hostile application can make the keys readable for the host's other users, whereas this failure only restarts an application, and the node checks its state.
 The manual names the remedies: `SA_RESTART`, a retry, or a separate user with `confine = false`.
 
+**An interrupted call changed another file.** The child had reused the descriptor before the supervisor opened it, in about 1 of 60 interrupted calls. The supervisor now checks that the caller still waits.
+Only the tester's script shows that race.
+
 **Two smaller finds** of that test are fixed: `chmod` of `/dev/fd/N` meant the node's descriptor, and a file that the command names in a list with `:` or `,` was denied.
 `child_changes_only_the_modes_of_its_own_files` and `empty_directory_beside_the_nodes_is_private_unless_the_command_names_it` show them.
 

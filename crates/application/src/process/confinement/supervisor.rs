@@ -107,7 +107,12 @@ impl Supervisor {
                 }
             }
             let mut response = libc::seccomp_notif_resp { id: request.id, val: 0, error: 0, flags: 0 };
-            match self.decide_call(&request) {
+            // SAFETY: The kernel reads one id.
+            let is_waiting = || unsafe {
+                libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &raw const request.id)
+                    == 0
+            };
+            match self.decide_call(&request, is_waiting) {
                 Ok(Decision::Continue) => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
                 Ok(Decision::Completed) => {}
                 Err(error) => response.error = -error.raw_os_error().unwrap_or(libc::EPERM),
@@ -117,7 +122,11 @@ impl Supervisor {
         }
     }
 
-    fn decide_call(&self, request: &libc::seccomp_notif) -> io::Result<Decision> {
+    fn decide_call(
+        &self,
+        request: &libc::seccomp_notif,
+        is_waiting: impl Fn() -> bool,
+    ) -> io::Result<Decision> {
         let (_, call) = CALLS
             .iter()
             .find(|(number, _)| *number == libc::c_long::from(request.data.nr))
@@ -138,7 +147,12 @@ impl Supervisor {
             Call::ChangePriority(_) => return Err(Errno::PERM.into()),
             Call::Unsupported(number) => return Err(io::Error::from_raw_os_error(number)),
         };
-        self.change_mode(&file, mode as u32, read_user_id(process)?)?;
+        let user_id = read_user_id(process)?;
+        // A caller that a signal has interrupted may have reused the descriptor or the path.
+        if !is_waiting() {
+            return Err(Errno::INTR.into());
+        }
+        self.change_mode(&file, mode as u32, user_id)?;
         Ok(Decision::Completed)
     }
 
