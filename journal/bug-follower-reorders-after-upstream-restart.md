@@ -14,6 +14,8 @@
 
 **Cost.** One header in each direction. A leaver, and a follower of an upstream of 0.5.0, resend their pending transactions after each pause.
 
+The same tester reordered a leaver without any pause: after a later change, one index named different peers for its blocks and for its submissions. The resend after 250 ms covers that.
+
 **What remains.** A leaver's batches go to its peers' gateways, whose messages have no such field. A batch that is in transit for the whole of a restart can overtake there, as at an upstream of 0.5.0.
 
 **Tests.** `restarted_upstream_gets_all_again_and_no_client_is_refused`, `upstream_whose_restart_would_not_show_gets_all_again_after_a_pause` and `batch_for_another_process_is_refused`.

@@ -71,6 +71,37 @@ fn transactions_of_a_client_keep_their_order_when_their_source_fails() -> TestRe
     })
 }
 
+/// See `journal/bug-entry-restart-reorders-client.md`.
+#[test]
+#[should_panic(expected = "the later transaction has overtaken the earlier one")]
+fn transactions_of_a_client_keep_their_order_when_their_entry_validator_restarts() {
+    let mut simulation = start_cluster(build_config(VALIDATOR_COUNT, &[])).unwrap();
+    let sources = record_messages(&mut simulation, |sender, message| {
+        matches!(message, Message::Lane(LaneMessage::Receipt { .. })).then_some(sender)
+    });
+    let entry = get_diagnostics(&simulation, 0).roles.aggregators[0] as ProcessId;
+    let transactions = [100, 101, 102].map(|size| simulation.create_transaction(size, LIFETIME_MS));
+    let submit = |simulation: &mut Simulation, index: usize, duration_us| {
+        assert_eq!(simulation.submit(entry, &transactions[index]), Some(Ok(())));
+        simulation.run_for(duration_us).unwrap();
+    };
+    submit(&mut simulation, 0, 2 * SECOND);
+    let source = sources.borrow()[0];
+    simulation.pause(source);
+    submit(&mut simulation, 1, 20 * MILLISECOND);
+    restart_processes(&mut simulation, &[entry]);
+    wait_until_ready(&mut simulation, &[entry], 5 * SECOND).unwrap();
+    submit(&mut simulation, 2, 2 * SECOND);
+    simulation.resume(source);
+    simulation.run_for(10 * SECOND).unwrap();
+    let mut final_ids = simulation.get_chain().iter().flat_map(|block| &block.transaction_ids);
+    assert!(final_ids.any(|id| *id == transactions[2].compute_id()));
+    assert!(
+        final_ids.all(|id| *id != transactions[1].compute_id()),
+        "the later transaction has overtaken the earlier one"
+    );
+}
+
 #[test]
 fn transactions_of_a_client_keep_their_order_when_messages_are_reordered_and_duplicated() -> TestResult {
     PAYLOAD_SIZES.into_iter().try_for_each(|size| {
