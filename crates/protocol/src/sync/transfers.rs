@@ -131,6 +131,8 @@ pub struct Transfers {
     /// Whether the last answer from this host took more than `SLOW_HOST_PULL_COUNT` times [`get_fetch_us`].
     was_host_slow: bool,
     durations: BlockDurations,
+    /// Whether a block has added a sample to `durations` since the last poll.
+    has_new_sample: bool,
     /// The timeouts since the last completed request.
     timeout_count: u32,
     /// The acknowledged requests that were given up since then. Concurrent ones count once.
@@ -239,12 +241,15 @@ impl Transfers {
 
     pub fn record_block(&mut self, sender: ValidatorIndex, (block, proof): &StoredBlock, context: &Context) {
         let (height, now_us) = (proof.block_id.height, context.now.monotonic_us);
+        // The block may answer a reopened request or its repetition. If the first answer was lost, a sample would include the
+        // timeout, and multiply the next one.
+        let is_ambiguous = self.requests.iter().filter(|request| request.covers(sender, height)).count() > 1;
         let duration_us =
             if let Some(request) = self.requests.iter_mut().find(|request| request.covers(sender, height)) {
                 request.received_bytes +=
                     borsh::object_length(&(&block, &proof.preliminary, &proof.full)).unwrap_or(0);
                 request.record_progress(now_us);
-                Some((now_us - request.sent_at_us) / request.received_count)
+                (!is_ambiguous).then(|| (now_us - request.sent_at_us) / request.received_count)
             } else {
                 self.busy_peers.get(&sender).map(|late| late.duration_us)
             };
@@ -252,6 +257,7 @@ impl Transfers {
             && MAX_SIZE_RATIO * block.body.len() >= self.appended_bytes
         {
             self.durations.record_duration(sender, duration_us);
+            self.has_new_sample = true;
         }
         self.block_bytes = Some(block.body.len());
         self.overdue_peers.remove(&sender);
@@ -345,6 +351,7 @@ impl Transfers {
         // After as many timeouts, the answers are more likely lost than large.
         self.is_stalled = stalled_requests.count() >= MIN_STALLED_REQUEST_COUNT
             && (self.timeout_count as usize) < MIN_STALLED_REQUEST_COUNT;
+        let has_new_sample = std::mem::take(&mut self.has_new_sample);
         for mut request in std::mem::take(&mut self.requests) {
             let mut heights = request.heights.start().iter_through(*request.heights.end());
             let is_truncated = request.received_bytes >= MAX_ANSWER_BYTES;
@@ -360,8 +367,10 @@ impl Transfers {
                 continue;
             }
             let (overdue_at_us, end_us) = self.get_deadlines_us(&request, context);
-            // Later blocks may have shown that the other peers are no faster.
-            request.is_overdue &= request.received_count == 0 || timers.poll(overdue_at_us);
+            // Later blocks may have shown that the other peers are no faster. Their timeouts do not count, since two interrupted
+            // answers would then double each other's deadline up to `MAX_TIMEOUT_US`.
+            request.is_overdue &=
+                !has_new_sample || request.received_count == 0 || timers.poll(overdue_at_us);
             if !request.is_overdue && timers.poll(overdue_at_us) {
                 self.batch_length = Some(self.get_batch_length() / 2);
                 (request.is_overdue, self.timeout_count) = (true, self.timeout_count.saturating_add(1));

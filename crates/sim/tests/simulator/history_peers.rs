@@ -1,6 +1,6 @@
 //! A whole region can lack blocks, so stored blocks are requested from the signers of the saved certificate.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use rand::RngExt;
 use tiercert_protocol::Message;
@@ -130,6 +130,54 @@ fn block_that_no_validator_of_the_host_stores_is_pulled() {
         simulation.start(3);
         let elapsed_us = simulation.wait_for_new_block(&[1, 2, 3], Level::Saved, 300 * SECOND)?;
         trial.record_figure("time to a saved block (s)", elapsed_us / SECOND, 20);
+        Ok(())
+    });
+}
+
+/// The peers acknowledge the first requests, and their blocks are lost. The answer to a repeated request then looks like
+/// a late answer to the first one.
+#[test]
+fn lost_answers_do_not_slow_the_catch_up() {
+    run_trials(24, |trial| {
+        let validator_count = trial.rng.random_range(4..=7);
+        let config = Config {
+            seed: trial.rng.random(),
+            regions: vec![0; validator_count],
+            ..Config::new(validator_count)
+        };
+        let mut simulation = start_cluster(config)?;
+        let others = list_others(&simulation, &[0]);
+        simulation.crash(0);
+        simulation.run_for(25 * SECOND)?;
+        let loss_us = trial.rng.random_range(200 * MILLISECOND..4 * SECOND);
+        simulation.drop_traffic(&others, &[0], &[Traffic::Blocks], loss_us);
+        simulation.start(0);
+        simulation.run_for(loss_us)?;
+        let elapsed_us = simulation.wait_for_new_block(&[0], Level::Saved, 600 * SECOND)?;
+        trial.record_figure("time to catch up (ms)", elapsed_us / MILLISECOND, 10_000);
+        Ok(())
+    });
+}
+
+/// The first answer of every peer ends after one block, as if the connections were reset.
+#[test]
+fn interrupted_answers_do_not_slow_the_catch_up() {
+    run_trials(8, |trial| {
+        let mut simulation =
+            start_cluster(Config { seed: trial.rng.random(), regions: vec![0; 5], ..Config::new(5) })?;
+        simulation.crash(0);
+        simulation.run_for(25 * SECOND)?;
+        let first_height = simulation.get_stored_height(0) + 1;
+        let lost_heights = first_height.iter_through(first_height + 15).enumerate();
+        let lost_heights = RefCell::new(BTreeSet::from_iter(
+            lost_heights.filter(|(index, _)| index % 4 > 0).map(|(_, height)| height),
+        ));
+        simulation.network.filter = Some(Box::new(move |message| {
+            get_final_height(message).is_none_or(|height| !lost_heights.borrow_mut().remove(&height))
+        }));
+        simulation.start(0);
+        let elapsed_us = simulation.wait_for_new_block(&[0], Level::Saved, 600 * SECOND)?;
+        trial.record_figure("time to catch up (ms)", elapsed_us / MILLISECOND, 10_000);
         Ok(())
     });
 }
