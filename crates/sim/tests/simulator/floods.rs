@@ -5,9 +5,9 @@ use std::{
     sync::mpsc,
 };
 
-use tiercert_protocol::{BlockParts, Message};
+use tiercert_protocol::{BlockParts, Message, ShareRoute};
 use tiercert_sim::{Config, Counters, Flood, MILLISECOND, SECOND, Simulation, Tactics, Traffic, Violation};
-use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View};
+use tiercert_types::{Aggregate, Bitmap, Certificate, Height, Level, Statement, View, development::Faults};
 
 use crate::support::*;
 
@@ -146,6 +146,25 @@ fn forged_relayed_shares_cause_no_check_for_most_blocks() -> TestResult {
     simulation.run_for(10 * SECOND)?;
     let usage = simulation.take_usage();
     assert!((1..usage.block_count).contains(&usage.total.failed_checks), "{:?}", usage.total);
+    Ok(())
+}
+
+/// The shortest path between regions 1 and 2 leads through region 0, whose mergers relay shares without verifying them.
+#[test]
+fn correct_relay_of_forged_shares_is_not_blamed() -> TestResult {
+    for seed in 0..4 {
+        let byzantine = [5, 6, 9, 10];
+        let mut simulation = start_cluster(Config { seed, ..build_config(13, &byzantine) })?;
+        let relayed = record_messages(&mut simulation, |sender, message| {
+            matches!(message, Message::CheckedShares { route: ShareRoute::Relayed, .. }).then_some(sender)
+        });
+        for process in byzantine {
+            simulation.set_faults(process, Faults { corrupt_combine: true, ..Faults::default() });
+        }
+        simulation.run_for(5 * SECOND)?;
+        assert!(relayed.take().iter().any(|sender| !byzantine.contains(sender)), "no share was relayed");
+        simulation.finish()?;
+    }
     Ok(())
 }
 
