@@ -14,5 +14,6 @@
 | `lost_answers_do_not_slow_the_catch_up`: no block arrives for up to 4 s | 136 | 128 | 136 | 8.8 |
 | `interrupted_answers_do_not_slow_the_catch_up`: the first answers end after one block | 104 | 62 | 79 | 4.7 |
 | Seed 150000028 | Fails | Fails | Fails | Passes |
+| Seed 150003259, whose requests follow each other after 0.5, 1.7, 5.3 and 26 s | Fails | Not run | Not run | Passes |
 
 The first half was the first guess. An earlier test lost answers for 8 to 40 s among four validators, and passed throughout. The tests of catch-ups on slow links keep their limits.
