@@ -132,8 +132,9 @@ impl Coordinator {
         let (config, roles) = (&context.config, context.get_roles(status.view));
         let (validator_count, threshold) = (config.validator_count, config.threshold);
         let max_part_size = match config.topology.rule_size {
-            // The second term matters only with a raised `rule_size`. Five mergers then suffice, as in a large set.
-            LARGE_SET_SIZE.. => (threshold / 4).max(threshold.div_ceil(5)),
+            // The later terms matter only with a raised `rule_size`. Five mergers then suffice, as in a large set, and so do
+            // t-f: only t validators need be active, and f of those may be down.
+            LARGE_SET_SIZE.. => (threshold / 4).max(threshold.div_ceil(5)).max(2),
             _ => (threshold - 1).max(1),
         };
         let mut tiers = BTreeMap::<_, Vec<_>>::new();

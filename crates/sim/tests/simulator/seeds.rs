@@ -42,3 +42,9 @@ fn same_seed_gives_the_same_trace() {
 fn false_reports_beside_twins_do_not_delay_merges() {
     assert_seeds_pass(94_018_783..94_018_784, Options::default());
 }
+
+/// Six validators follow the rules of a large set. One is inactive and another is down, which leaves four mergers.
+#[test]
+fn backlog_is_merged_by_fewer_than_t_mergers() {
+    assert_seeds_pass(150_000_710..150_000_711, Options::default());
+}
