@@ -27,5 +27,5 @@ At first every seed resent from a second address. That failed 81 of 100, and hid
 
 | Seed | At 68e0e4c2 | Now |
 |---|---|---|
-| 317, 83603854, 83605914 | An accepted transaction missed over two blocks of correct proposers. All have blocks of 64 KiB | They pass since the [one cost for batches](lane-memory.md). Timing changed with it, so that does not prove the cause |
+| 317, 83603854, 83605914 | An accepted transaction missed over two blocks of correct proposers. All have blocks of 64 KiB | They pass since the [one cost for batches](lane-memory.md). In all three, three faulty validators fill the lanes with payloads of 4 bytes. In 83605914, the transaction's batch then never reaches a quorum. A scenario of that kind misses the bound in 8 of 24 seeds at 68e0e4c2, and in none now. Its first six seeds are `transactions_that_no_block_may_hold_do_not_fill_the_lanes_of_blocks_of_64_kib`, of which four failed |
 | 83601070 | "An accepted transaction" is not final after 75 s | The check was wrong. A lost message had filled the window, so the submission was deferred, and then refused. It was never sent. The check now asks for that decision, as it asks for an immediate one |

@@ -42,6 +42,25 @@ fn transactions_that_no_block_may_hold_do_not_fill_the_pools() -> TestResult {
     check_inclusion(Tactics { fills_pools: true, ..Tactics::default() })
 }
 
+/// Three validators flood the lanes with tiny transactions, and propose empty blocks.
+#[test]
+fn transactions_that_no_block_may_hold_do_not_fill_the_lanes_of_blocks_of_64_kib() -> TestResult {
+    for seed in 0..6 {
+        let (validator_count, byzantine) = (11 + seed as usize % 2, [0, 1, 2]);
+        let block_interval_ms = 250 << (seed / 2 % 2);
+        let mut config = Config { seed, block_interval_ms, ..build_config(validator_count, &byzantine) };
+        config.parameters.max_block_bytes = 64 << 10;
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(3 * SECOND)?;
+        let proposals = ProposalTactic::SteeredSchedule;
+        simulation.set_tactics(Tactics { fills_pools: true, proposals, ..Tactics::default() });
+        simulation.run_for(6 * SECOND)?;
+        let entries = list_others(&simulation, &byzantine);
+        (0..6).try_for_each(|_| simulation.require_inclusion(&entries))?;
+    }
+    Ok(())
+}
+
 /// An open batch of such tiny transactions takes six times its size in memory, and voters must still hold it.
 #[test]
 fn transactions_that_no_block_may_hold_do_not_fill_the_lanes_of_the_smallest_blocks() {
