@@ -126,7 +126,8 @@ pub struct Stream {
     upstream: usize,
     /// `upstream` has answered for the entries up to this one.
     answered_id: EntryId,
-    answered_at: Instant,
+    /// The start of the last batch. Its answer may be far older than the time at which this node reads it.
+    batch_started_at: Instant,
     /// The process that has given those answers, if it reports its id.
     pub process_id: Option<u64>,
     /// The entries of the batch that awaits its answer.
@@ -163,7 +164,7 @@ impl Stream {
             requests: VecDeque::new(),
             upstream: context.current_upstream,
             answered_id: 0,
-            answered_at: context.now,
+            batch_started_at: context.now,
             process_id: None,
             open_batch: Vec::new(),
             open_bytes: 0,
@@ -378,7 +379,7 @@ impl Stream {
             self.end_all_requests(Refusal::Overloaded);
         }
         // An upstream without an id may have restarted unnoticed.
-        if self.process_id.is_none() && self.answered_at + MIN_RESTART_DURATION <= context.now {
+        if self.process_id.is_none() && self.batch_started_at + MIN_RESTART_DURATION <= context.now {
             self.answered_id = 0;
         }
         let first_index = self.slots.partition_point(|slot| slot.entry_id <= self.answered_id);
@@ -397,7 +398,7 @@ impl Stream {
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
         let slots = self.slots.range(first_index..).take(transactions.len());
         self.open_bytes = slots.map(|slot| get_memory_bytes(&slot.entry)).sum();
-        self.is_strict = is_strict;
+        (self.is_strict, self.batch_started_at) = (is_strict, context.now);
         Some((self.upstream, transactions))
     }
 
@@ -459,7 +460,7 @@ impl Stream {
         });
         let answered_ids = &entry_ids[..gap.map_or(entry_ids.len(), |(index, _)| index)];
         self.answered_id = answered_ids.last().copied().unwrap_or(self.answered_id);
-        (self.answered_at, self.needs_strict_batch) = (context.now, false);
+        self.needs_strict_batch = false;
         let has_failed = match gap {
             Some((_, Answer::Overloaded)) => {
                 // The other upstreams feed the same blocks, and a later request may depend on a refused one.

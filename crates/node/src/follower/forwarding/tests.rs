@@ -146,6 +146,16 @@ fn upstream_whose_restart_would_not_show_gets_all_again_after_a_pause() {
 }
 
 #[test]
+fn answer_that_is_read_late_shows_nothing_about_an_upstream_without_an_id() {
+    let mut fixture = Fixture::new(1, 0..1);
+    let batch = fixture.expect_batch(0, &[0]);
+    fixture.advance_time(250);
+    fixture.forwarder.finish_batch(batch.key, &[Accepted], None, fixture.context);
+    fixture.submit(1..2);
+    fixture.expect_batch(0, &[0, 1]);
+}
+
+#[test]
 fn restarted_upstream_gets_all_again_and_no_client_is_refused() {
     let mut fixture = Fixture::new(1, 0..1);
     fixture.answer_batch(0, &[0], &[Accepted]);
