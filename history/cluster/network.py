@@ -1,6 +1,7 @@
 """One network namespace for each node. The recorder's own namespace routes between them, so no cut affects a client."""
 
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 from history.cluster.commands import run_command
 
@@ -39,5 +40,9 @@ def get_host_prefix(name: str) -> list[str]:
 
 async def edit_cut_links(verb: str, links: list[tuple[str, str]], priority: int) -> None:
     """With the `verb` add, silently drops the packets from each first address to the second. `delete` undoes that."""
-    rules = (f"ip rule {verb} priority {priority} from {source} to {target} blackhole" for source, target in links)
-    await run_command("sh", "-ec", "\n".join(rules))
+    rules = (f"rule {verb} priority {priority} from {source} to {target} blackhole\n" for source, target in links)
+    # The rules of a partition of 100 validators exceed the limit of a command line.
+    with NamedTemporaryFile("w") as file:
+        file.writelines(rules)
+        file.flush()
+        await run_command("ip", "-batch", file.name)
