@@ -35,4 +35,7 @@ epoch 0, where no survey had missed operator 2 yet. `dkg` stops awaiting an oper
 
 **Fix.** No more operators count as absent than `min_attestations` allows, which is none by default, or than the final count of attestations leaves.
 
+**Open,** with a lower `--min-attestations`: if an absent operator starts while the last attester is down, the others take that attester for the absent one, and leave. An exact rule needs the final list of attesters, which no status has.
+Waiting whenever the list is in doubt would hold every operator for 10 minutes for one that never comes.
+
 **Test.** `operators_wait_for_the_last_one_if_it_is_interrupted_after_its_attestation`. On a slow machine its kill can come too late to show the bug.
