@@ -27,6 +27,9 @@ The group has the memory and the turn at the connections that the single stream 
 | 50 double spends a second from 200 addresses | not run | 0 | 0.52 s |
 | B of release 0.5.0, which sends no token | 2 | 5 | 1.19 s |
 
+**A regression of this fix.** A second test, by a model, gave A 32 connections, and 24 direct clients that used them. B's 32 streams then took one round trip each, in turns: the p99 of its clients rose from 0.37 to 2.14 s, and 4 got 429.
+An address now has at most one stream for eight connections, and at least four. With 1,024 connections and 640 direct clients, the p99 still doubles, to 2.4 s. The table above is from before that limit.
+
 **What remains.** A rejection by A's own CheckTx still pauses all of B's requests until a block. A first-level follower accepts in 0.04 s at the median.
 Senders share streams again beyond 32, and while half of A's connections are in use, which 16 addresses can cause. The clients of a follower of release 0.5.0 always share one.
 

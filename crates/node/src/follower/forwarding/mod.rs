@@ -40,7 +40,10 @@ const RESERVE_DIVISOR: usize = 4;
 const CONNECTION_RESERVE_DIVISOR: usize = 4;
 /// Connections are *spare* while less than this fraction of them is in use.
 const SPARE_CONNECTION_DIVISOR: usize = 2;
-/// A client address gets no second stream for a hop count while it has this many in all.
+/// A client address gets no second stream for a hop count while it has one for this many connections, within the bounds
+/// below. Without spare connections, its streams wait for each other's round trips.
+const CONNECTIONS_PER_STREAM: usize = 8;
+const MIN_STREAM_COUNT: usize = 4;
 const MAX_STREAM_COUNT: usize = 32;
 /// A transaction that is not final after this many blocks, and after the blocks of this time, goes to another upstream.
 const MIN_STALL_BLOCK_COUNT: u64 = 6;
@@ -250,9 +253,10 @@ impl Forwarder {
     fn select_index(&self, client: ClientId, group: &StreamGroup) -> StreamIndex {
         let keys = GroupKey { client, hop_count: 0 }..=GroupKey { client, hop_count: usize::MAX };
         let stream_count: usize = self.groups.range(keys).map(|(_, (group, _))| group.streams.len()).sum();
+        let max_count =
+            (self.connection_limit / CONNECTIONS_PER_STREAM).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT);
         // Each new stream would copy the inherited entries.
-        let can_add_stream =
-            stream_count < MAX_STREAM_COUNT && self.iter_inherited_slots(client).next().is_none();
+        let can_add_stream = stream_count < max_count && self.iter_inherited_slots(client).next().is_none();
         group.select_index(can_add_stream, self.has_spare_connections())
     }
 

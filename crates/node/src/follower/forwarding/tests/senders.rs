@@ -82,9 +82,19 @@ fn senders_beyond_the_stream_limit_share_batches() {
 }
 
 #[test]
+fn few_connections_allow_few_streams() {
+    let mut fixture = Fixture::with_connection_limit(1, 0..0, 32);
+    (0..60).for_each(|sender| drop(fixture.submit_as(sender, sender..sender + 1)));
+    assert_eq!(
+        Vec::from_iter(fixture.start_batches(32).iter().map(|batch| batch.transactions.len())),
+        [15; 4]
+    );
+}
+
+#[test]
 fn senders_have_one_connection_and_one_turn_unless_connections_are_spare() {
     let mut fixture = Fixture::with_connection_limit(1, 0..0, CONNECTION_LIMIT);
-    (0..8).for_each(|sender| drop(fixture.submit_as(sender, sender..sender + 1)));
+    (0..3).for_each(|sender| drop(fixture.submit_as(sender, sender..sender + 1)));
     let own_batches = fixture.start_batches(CONNECTION_LIMIT);
     assert_eq!(own_batches.len(), CONNECTION_LIMIT / SPARE_CONNECTION_DIVISOR);
     (2..6).for_each(|client| drop(fixture.submit_from(ClientId(client), "", 100..200)));
@@ -97,7 +107,7 @@ fn senders_have_one_connection_and_one_turn_unless_connections_are_spare() {
     assert_eq!(fixture.start_batches(CONNECTION_LIMIT).len(), 1);
     // A new sender gets no stream of its own.
     fixture.submit_as(8, 8..9);
-    assert_eq!(fixture.forwarder.groups[&GroupKey { client: CLIENT, hop_count: 1 }].0.streams.len(), 8);
+    assert_eq!(fixture.forwarder.groups[&GroupKey { client: CLIENT, hop_count: 1 }].0.streams.len(), 3);
 }
 
 #[test]
