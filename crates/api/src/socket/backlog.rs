@@ -117,6 +117,8 @@ mod tests {
         client.write_u8(0).await?;
         socket.read_u8().await?;
         assert!(socket.delay.check_submission(10 * MAX_WAIT).is_ok(), "a slow upload is refused");
+        socket.delay.0.store(999_000, Relaxed);
+        assert!(socket.delay.check_submission(Duration::ZERO).is_ok(), "a wait below MAX_WAIT is refused");
         Ok(())
     }
 }

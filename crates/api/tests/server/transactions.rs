@@ -175,11 +175,14 @@ async fn one_http2_connection_carries_thousands_of_waits() {
         tokio::spawn(async move {
             loop {
                 let submission = build_submission("?wait=full&timeout_ms=60000", &transaction);
+                let start = std::time::Instant::now();
                 let reply = Reply::read(sender.send_request(submission).await.unwrap()).await;
                 // A server that has had no CPU time for a second refuses what has waited in its socket.
                 if reply.status != 429 || !reply.assert_error(429, "overloaded").contains("behind others") {
                     return reply;
                 }
+                // That second is the sum of two durations, which both lie within the request's.
+                assert!(start.elapsed() >= Duration::from_millis(500), "refused after {:?}", start.elapsed());
             }
         })
     };
