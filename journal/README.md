@@ -237,6 +237,7 @@ Bugs:
 - [accepted-large-expire](bug-accepted-large-expire.md)
 - [admission-refuses-load-that-fits](bug-admission-refuses-load-that-fits.md)
 - [duplicates-were-free](bug-duplicates-were-free.md)
+- [entry-restart-reorders-client](bug-entry-restart-reorders-client.md)
 - [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
 - [first-burst-refused](bug-first-burst-refused.md)
 - [fixed-cost-overfills-blocks](bug-fixed-cost-overfills-blocks.md)
@@ -286,9 +287,10 @@ Bugs:
 - [jitter-or-policer-starves-catch-up](bug-jitter-or-policer-starves-catch-up.md)
 - [k7-catch-up-starves-under-load](bug-k7-catch-up-starves-under-load.md)
 - [lossy-udp-starves-catch-up](bug-lossy-udp-starves-catch-up.md)
+- [lost-answers-slow-catch-up](bug-lost-answers-slow-catch-up.md)
 - [old-batch-starves-lookups](bug-old-batch-starves-lookups.md)
-- [region-never-catches-up-over-tcp](bug-region-never-catches-up-over-tcp.md)
 - [region-never-catches-up](bug-region-never-catches-up.md)
+- [region-never-catches-up-over-tcp](bug-region-never-catches-up-over-tcp.md)
 - [repeated-pause-blocks-catch-up](bug-repeated-pause-blocks-catch-up.md)
 - [restart-triggers-catch-up-limit](bug-restart-triggers-catch-up-limit.md)
 - [slow-host-root](bug-slow-host-root.md): a faulty validator could prolong its host's catch-up
@@ -734,9 +736,12 @@ Bugs:
 - [independent-check-8](independent-check-8.md): eighth independent check
 - [random-procedures](random-procedures.md)
 - [manual-contradictions](manual-contradictions.md)
+- [audit-of-leads](audit-of-leads.md)
+- [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md)
 
 Bugs:
 
 - [follower-test-listens-on-port-9](bug-follower-test-listens-on-port-9.md)
 - [mock-crash-keeps-backlog](bug-mock-crash-keeps-backlog.md)
 - [restart-test-finds-its-port-in-use](bug-restart-test-finds-its-port-in-use.md)
+- [small-seed-needs-every-merger](bug-small-seed-needs-every-merger.md)
