@@ -65,6 +65,24 @@ fn syncing_validator_does_not_keep_every_live_block() -> TestResult {
     wait_until_ready(&mut simulation, &[0], 30 * SECOND).map(drop)
 }
 
+/// It retains the certificates of at most 512 live heights.
+#[test]
+fn heap_of_a_syncing_validator_stops_growing() -> TestResult {
+    let config = Config { block_interval_ms: 100, delays_ms: vec![vec![5; 3]; 3], ..Config::new(4) };
+    let mut simulation = start_cluster(config)?;
+    simulation.crash(0);
+    simulation.run_for(10 * SECOND)?;
+    simulation.network.filter = Some(Box::new(|message| get_final_height(message).is_none()));
+    simulation.start(0);
+    simulation.run_for(80 * SECOND)?;
+    let early_bytes = simulation.get_heap_usage(0).peak_bytes;
+    simulation.run_for(40 * SECOND)?;
+    let late_bytes = simulation.get_heap_usage(0).peak_bytes;
+    assert!(get_lag(&simulation, 0) > 1200, "{}", simulation.describe_processes());
+    assert!(late_bytes < early_bytes * 11 / 10, "{early_bytes} bytes, then {late_bytes}");
+    Ok(())
+}
+
 #[test]
 fn syncing_validator_fetches_faster_than_one_link_allows() -> TestResult {
     let (mut simulation, missing_bytes) = start_with_absent_validator(30)?;

@@ -33,7 +33,11 @@ fn shares_for_invented_blocks_cause_few_checks() -> TestResult {
 #[test]
 fn votes_for_invented_blocks_cause_few_checks() -> TestResult {
     let one_shard = Config { regions: vec![0; 31], ..build_config(31, &list_byzantine(31)) };
-    start_cluster(one_shard)?.require_flood_tolerance(Flood::InventedVotes)
+    let mut simulation = start_cluster(one_shard)?;
+    simulation.require_flood_tolerance(Flood::InventedVotes)?;
+    // The faulty validators are a minority of the only shard.
+    assert_eq!(simulation.take_usage().total.invented_checks, 0);
+    Ok(())
 }
 
 #[test]

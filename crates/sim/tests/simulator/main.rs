@@ -63,6 +63,7 @@ mod starved_hosts;
 mod stored_history;
 mod support;
 mod survey_floods;
+mod survey_results;
 mod system_data;
 mod timing;
 mod trials;

@@ -37,6 +37,18 @@ fn colluding_proposers_cause_no_gap_over_10_s() {
 }
 
 #[test]
+fn colluding_proposers_with_consecutive_turns_cause_no_gap_over_10_s() -> TestResult {
+    for seed in 0..3 {
+        let healthy = start_cluster(Config { seed, ..Config::new(13) })?;
+        let proposers = healthy.get_chain()[..4].iter().map(|block| block.header.get_proposer());
+        let mut simulation = start_cluster(Config { byzantine: proposers.collect(), ..healthy.config })?;
+        simulation.set_tactics(Tactics { proposals: ProposalTactic::Colluding, ..Tactics::default() });
+        simulation.require_short_gaps(120 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn equivocating_proposers_cause_no_gap_over_3400_ms() {
     check_gaps(31, 6, ProposalTactic::Equivocation, 3400);
 }
