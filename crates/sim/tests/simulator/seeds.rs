@@ -48,3 +48,10 @@ fn false_reports_beside_twins_do_not_delay_merges() {
 fn backlog_is_merged_by_fewer_than_t_mergers() {
     assert_seeds_pass(150_000_710..150_000_711, Options::default());
 }
+
+/// A known issue: `journal/bug-limited-faulty-source-delays-inclusion.md`.
+#[test]
+#[should_panic(expected = "of process 9 missed over 2 blocks of correct proposers")]
+fn faulty_source_with_an_open_limited_batch_does_not_delay_inclusion() {
+    assert_seeds_pass(160_002_807..160_002_808, Options::default());
+}
