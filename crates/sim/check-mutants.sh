@@ -3,6 +3,7 @@
 # copy of the sources, and requires that some random seed violates the named property. Where the table also names
 # a promise, some seed must break that with the checks of the rules turned off. Rows of one name form one defect.
 # The seeds with Byzantine validators have one epoch, so a defect of the handover names the tests that must fail instead.
+# So does a defect that few seeds reach.
 # FAILURE_COUNT above 1 continues each search to that many failing seeds, which estimates their rate.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
