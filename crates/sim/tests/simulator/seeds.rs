@@ -55,3 +55,10 @@ fn backlog_is_merged_by_fewer_than_t_mergers() {
 fn faulty_source_with_an_open_limited_batch_does_not_delay_inclusion() {
     assert_seeds_pass(160_002_807..160_002_808, Options::default());
 }
+
+/// A known issue: `journal/bug-flood-during-halt-exceeds-heap-bound.md`.
+#[test]
+#[should_panic(expected = "Memory violated")]
+fn flood_of_tiny_transactions_during_a_halt_stays_within_the_heap_bound() {
+    assert_seeds_pass(160_004_725..160_004_726, Options::default());
+}
