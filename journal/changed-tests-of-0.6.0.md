@@ -1,7 +1,7 @@
 # Review of the tests that changed for 0.6.0
 
 A model that wrote none of these changes read every change to an existing test, mock, scenario, list of mutants and check of the harness
-from 05ca6137 to 78f45292, and that to the publication's test. Renames and added cases are left out. No scenario changed a limit, and no
+from 05ca6137 to d66fe3e7, and that to the publication's test. Renames and added cases are left out. No scenario changed a limit, and no
 existing simulator test changed a seed. "Mutant" marks a defect that this review put into the product. The other verdicts come from reading.
 
 | Test or check | Change | Was the old one wrong? | Verdict |
@@ -19,14 +19,17 @@ existing simulator test changed a seed. "Mutant" marks a defect that this review
 | The harness in `serial` mode | It excuses a halt while a change awaits a full certificate, judges a catch-up at level preliminary, and starts beside a faulty combiner without a saved block | Yes, that mode has no bound above level preliminary | **Weaker,** in that mode only |
 | The harness's catch-up | A validator that a lasting `slow` fault delays by the bound on staleness need not catch up | Yes, it must refuse | **Weaker,** for such faults only |
 | The harness's subscribers | They back off as the client library does | It reconnected more often than a client | **A lighter load** in an outage |
-| The mutant `blame-share-relay` | A dedicated test must find it, instead of the campaign | The campaign missed it in 250 seeds | Equal. The campaign keeps its check |
+| Nine mutants of `mutants.tsv` | A scripted test must find each, instead of the campaign | Few seeds reach them | **Weaker** for the campaign, whose checks remain but are no longer shown to find these |
+| The reproduction `refused-transfer-keeps-nonce` | It also takes a 504 | Yes, an upstream may hold the transfer | **Weaker.** If that transfer executes, the run passes without testing a freed nonce |
+| The four other [adapted reproductions](reproductions-on-0.6.0.md) | A larger batch, four more kinds of frames, and a race of the script | Yes | Equal. Their conditions for a failure are unchanged |
+| `senders_have_one_connection_and_one_turn_*` (new) | 3 senders instead of 8 | The product changed: its limit there is 4 streams | Equal. Below that limit, only the lack of spare connections denies a further stream |
 | `quorum_that_needs_a_starved_host_*` | A second limit, of 1.5 s, keeps this expected failure failing | No | Equal, but neither version bounds the halt |
 | `joiner_attests_results_and_balances_agree_*` | Three attestations suffice, and validator 2 has always stalled | Yes, it raced a timeout | Equal. Its results are still pending at the handover |
 | `incomplete_frames_cost_bounded_memory_*` | A proxy cuts the frames | Yes, one write could finish a frame | Equal. It fails two mutants: four times the limit, and resetting the newest connection |
 | `assert_path_in_use_survives_a_short_outage_*` | An outage of a stream that is not idle is repeated, up to 10 times | Yes, the case is about an idle stream | Equal. The decision precedes every check |
 | `forced_handover_resumes_a_pruned_chain_*` | The epoch's first height instead of a later tip | Yes | Equal |
 | Waits that end early, in the API's tests and `history/` | 504 instead of 503 | The product changed | Equal, since they assert the cause. The checker lost an exemption |
-| The follower's tests of rejections, restarts and senders | Rewritten for strict batches, process ids and fewer streams | The product changed | Equal. `rejections.rs` covers the three removed tests' subjects |
+| The follower's tests of rejections and restarts | Rewritten for strict batches and process ids | The product changed | Equal. `rejections.rs` covers the three removed tests' subjects |
 | The application's mock, two TypeScript mocks, `reserve_port`, `Cluster::kill`, `io_timeout_ms` of the memory test, the order of downloaded epochs | Defects of the fixtures | Yes | Equal |
 | `each_message_arrives_once_*`, the limits on work per block, the consent to a lost block, the child's confinement, the checks after a step of a clock, seven former expected failures | More is asserted | No | Stricter |
 

@@ -25,7 +25,7 @@ Other work kept the machine's 32 cores saturated, at a median load average of 27
 
 ## The adapted copies
 
-The earlier copies were lost, so these are new. Their author wrote none of the fixes, and nobody else has reviewed them.
+The earlier copies were lost, so these are new. Their author wrote none of the fixes, and another model has [reviewed them](changed-tests-of-0.6.0.md).
 
 | Copy | Difference | 0.6.0 | 0.5.0 |
 |---|---|---|---|
