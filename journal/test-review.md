@@ -69,7 +69,7 @@ A model that wrote none of the four commits ran each old check again, with its o
 `chain_whose_directories_are_all_moved_*` failed in 2 of its first 5 runs beside a simulator and two other suites. A validator that started late had not voted when it was killed,
 so `mark-current` rightly asked for `--never-started`. The test now waits until all four logs are confirmed. Its steps and assertions are unchanged.
 
-## Five tests that failed a correct product
+## Tests that could fail a correct product
 
 | Test | Why it could fail | Now |
 |---|---|---|
@@ -78,3 +78,4 @@ so `mark-current` rightly asked for `--never-started`. The test now waits until 
 | `a_fast_endpoint_that_refuses_part_of_a_batch_*` | The whole search had 1.5 s | The slow endpoint takes 30 s for a block, and the search must still take less than that. One round of repetitions instead of three still fails the test |
 | `http2_clients_hold_bounded_memory_*` | The server closed the idle small connection if a case took longer than `io_timeout_ms` | That timeout is 600 s, so it does not free the others' memory either |
 | The transport tests that listen on `::1` or `::` | Their port was reserved only on 127.0.0.1 | It is reserved on every address of both families |
+| `replaced_validators_lose_no_transaction_*` | It required a leaver with a pending transaction at its only handover. In one of 10 loaded runs, none had one | It takes up to five chains until one has. Each is checked for lost and repeated transactions |

@@ -38,8 +38,9 @@ fn wait_for_erasure(chain: &Chain, node: usize) {
     assert!(!chain.get_path(node, "share.key").exists() && list_files(chain, node, "share").is_empty());
 }
 
-#[test]
-fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys() {
+/// Replaces all validators under load, and checks that no transaction is lost. Returns the chain only if a leaver had a
+/// pending transaction at the handover, which depends on the timing of the senders.
+fn replace_validators_under_load() -> Option<Chain> {
     let mut chain = Chain::start();
     chain.start_joiners(&[4, 5, 6, 7]);
     chain.kill_nodes(&[3]);
@@ -47,8 +48,15 @@ fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys
         chain.change_members(&[4, 5, 6, 7], "");
         (0..3).for_each(|node| wait_for_erasure(&chain, node));
     });
-    assert!((0..3).any(|node| !chain.read_log(node).contains("pending_transactions=0")));
     chain.assert_included_once(4, &submissions);
+    (0..3).any(|node| !chain.read_log(node).contains("pending_transactions=0")).then_some(chain)
+}
+
+#[test]
+fn replaced_validators_lose_no_transaction_follow_the_chain_and_erase_their_keys() {
+    let mut chain = (0..5)
+        .find_map(|_| replace_validators_under_load())
+        .expect("no leaver had a pending transaction in 5 handovers");
 
     // Of the nodes that validator 3 knows, only a leaver runs, which has restarted without its vote key.
     chain.kill_nodes(&[0, 1, 2]);
