@@ -241,6 +241,7 @@ Bugs:
 - [false-gas-claim-censors-blocks](bug-false-gas-claim-censors-blocks.md)
 - [first-burst-refused](bug-first-burst-refused.md)
 - [fixed-cost-overfills-blocks](bug-fixed-cost-overfills-blocks.md)
+- [flood-during-halt-exceeds-heap-bound](bug-flood-during-halt-exceeds-heap-bound.md)
 - [full-backlog-503](bug-full-backlog-503.md)
 - [gas-backlog-delays-light-client](bug-gas-backlog-delays-light-client.md)
 - [gas-backlog-refuses-light-client](bug-gas-backlog-refuses-light-client.md)
@@ -248,6 +249,7 @@ Bugs:
 - [k6-halt-after-capacity-loss](bug-k6-halt-after-capacity-loss.md)
 - [large-payloads-starve-light-client](bug-large-payloads-starve-light-client.md)
 - [large-transaction-starved](bug-large-transaction-starved.md)
+- [limited-faulty-source-delays-inclusion](bug-limited-faulty-source-delays-inclusion.md)
 - [long-interval-overload-expires](bug-long-interval-overload-expires.md)
 - [long-interval-overload-refuses](bug-long-interval-overload-refuses.md)
 - [max-gas-transaction-blocks-lane](bug-max-gas-transaction-blocks-lane.md)
@@ -738,6 +740,7 @@ Bugs:
 - [manual-contradictions](manual-contradictions.md)
 - [audit-of-leads](audit-of-leads.md)
 - [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md)
+- [reproductions-on-0.6.0](reproductions-on-0.6.0.md)
 
 Bugs:
 
