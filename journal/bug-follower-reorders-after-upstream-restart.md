@@ -12,13 +12,15 @@
 | Resend after 250 ms without an answer | A batch can be delayed in transit. Kept for upstreams without an id, and now also for the one that serves the blocks |
 | **A batch names the process that holds its predecessors** | Built, as the header `tiercert-process`. Another process refuses it, and the follower resends from the oldest without refusing a client |
 
-**Cost.** One header in each direction. A leaver, and a follower of an upstream of 0.5.0, resend their pending transactions after each pause, and with every batch if the round trip exceeds 250 ms. One client then has at most a batch of 4,096 pending there, by calculation.
+**Cost.** One header in each direction. A leaver, and a follower of an upstream of 0.5.0, resend their pending transactions after each pause.
 
 The same tester reordered a leaver without any pause: after a later change, one index named different peers for its blocks and for its submissions. The resend after 250 ms covers that.
-A leaver that was paused with an open batch still reordered in 6 of 6 trials, since it took the time of reading for that of the answer. The 250 ms now count from the start of the previous batch.
+A leaver that was paused with an open batch still reordered in 6 of 6 trials, since it took the time of reading for that of the answer.
+Counting the 250 ms from the start of the batch fixed that, and failed the next test: with an upstream of 0.5.0 that was 300 ms away, every batch repeated the oldest 1 MiB, and a fifth of the submissions got 429.
+A timer now watches an open batch, and only a pause of the follower itself makes its answer count as old. `slow_upstream_without_an_id_gets_no_copies` shows it.
 
 Behind a round-robin load balancer, a second test found the order kept, where the build before reordered 219 transactions. With over 1 MiB pending, the follower then sent 16 to 29 times the payload, and lost 35 to 60% of its throughput.
 
-**What remains.** A leaver's batches go to its peers' gateways, whose messages have no such field. A batch that is in transit for the whole of a restart can overtake there, as at an upstream of 0.5.0.
+**What remains.** A leaver's batches go to its peers' gateways, whose messages have no such field. A batch or an answer that is in transit for the whole of a restart can overtake there, as at an upstream of 0.5.0.
 
 **Tests.** `restarted_upstream_gets_all_again_and_no_client_is_refused`, `answer_that_is_read_late_shows_nothing_about_an_upstream_without_an_id`, `upstream_whose_restart_would_not_show_gets_all_again_after_a_pause` and `batch_for_another_process_is_refused`.

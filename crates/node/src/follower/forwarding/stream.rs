@@ -35,6 +35,7 @@ const ROUND_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY_COUNT: usize = 8;
 /// A validator that restarts loses its pool, and refuses submissions for longer than this.
 const MIN_RESTART_DURATION: Duration = Duration::from_millis(250);
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 /// An upstream may lie, so a rejection counts only from this attempt on, or once every upstream has had one.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// The memory of an entry beyond its encoding, and that of an empty stream.
@@ -126,8 +127,10 @@ pub struct Stream {
     upstream: usize,
     /// `upstream` has answered for the entries up to this one.
     answered_id: EntryId,
-    /// The start of the last batch. Its answer may be far older than the time at which this node reads it.
-    batch_started_at: Instant,
+    /// When the last batch was answered, or is known to have been open. It stops at a pause of this node, after which the
+    /// answer may be far older than the time at which it is read.
+    observed_at: Instant,
+    observe_at: Option<Instant>,
     /// The process that has given those answers, if it reports its id.
     pub process_id: Option<u64>,
     /// The entries of the batch that awaits its answer.
@@ -164,7 +167,8 @@ impl Stream {
             requests: VecDeque::new(),
             upstream: context.current_upstream,
             answered_id: 0,
-            batch_started_at: context.now,
+            observed_at: context.now,
+            observe_at: None,
             process_id: None,
             open_batch: Vec::new(),
             open_bytes: 0,
@@ -214,7 +218,17 @@ impl Stream {
     /// The time of the next [`Self::poll_timers`].
     pub fn get_deadline(&self) -> Option<Instant> {
         let timeout_at = self.requests.front().map(|request| request.arrived_at + REQUEST_TIMEOUT);
-        timeout_at.into_iter().chain(self.retry_at).min()
+        timeout_at.into_iter().chain(self.retry_at).chain(self.observe_at).min()
+    }
+
+    /// Call it while a batch is open, and at its answer.
+    fn observe_batch(&mut self, now: Instant) {
+        let has_paused = self.observed_at + MIN_RESTART_DURATION <= now;
+        if !has_paused {
+            self.observed_at = now;
+        }
+        let is_needed = !has_paused && !self.open_batch.is_empty() && self.process_id.is_none();
+        self.observe_at = is_needed.then_some(now + OBSERVATION_INTERVAL);
     }
 
     fn find_slot(&mut self, entry_id: EntryId) -> Option<&mut Slot> {
@@ -364,6 +378,9 @@ impl Stream {
 
     pub fn poll_timers(&mut self, now: Instant) {
         self.retry_at.take_if(|retry_at| *retry_at <= now);
+        if self.observe_at.is_some() {
+            self.observe_batch(now);
+        }
         let is_overdue = |request: &Request| request.arrived_at + REQUEST_TIMEOUT <= now;
         if self.requests.front().is_some_and(is_overdue) {
             self.end_requests(Refusal::NoUpstream, |request| is_overdue(request));
@@ -379,7 +396,7 @@ impl Stream {
             self.end_all_requests(Refusal::Overloaded);
         }
         // An upstream without an id may have restarted unnoticed.
-        if self.process_id.is_none() && self.batch_started_at + MIN_RESTART_DURATION <= context.now {
+        if self.process_id.is_none() && self.observed_at + MIN_RESTART_DURATION <= context.now {
             self.answered_id = 0;
         }
         let first_index = self.slots.partition_point(|slot| slot.entry_id <= self.answered_id);
@@ -398,7 +415,8 @@ impl Stream {
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
         let slots = self.slots.range(first_index..).take(transactions.len());
         self.open_bytes = slots.map(|slot| get_memory_bytes(&slot.entry)).sum();
-        (self.is_strict, self.batch_started_at) = (is_strict, context.now);
+        (self.is_strict, self.observed_at) = (is_strict, context.now);
+        self.observe_batch(context.now);
         Some((self.upstream, transactions))
     }
 
@@ -441,6 +459,7 @@ impl Stream {
         let (entry_ids, upstream) = (std::mem::take(&mut self.open_batch), self.upstream);
         assert_eq!(answers.len(), entry_ids.len(), "each transaction of a batch must have an answer");
         self.open_bytes = 0;
+        self.observe_batch(context.now);
         if process_id.is_some_and(|actual| actual != *self.process_id.get_or_insert(actual)) {
             let next_upstream = self.next_upstream.take().unwrap_or(upstream);
             // That refusal is no failure, and the next batch names no process.

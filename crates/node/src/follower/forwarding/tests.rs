@@ -156,6 +156,20 @@ fn answer_that_is_read_late_shows_nothing_about_an_upstream_without_an_id() {
 }
 
 #[test]
+fn slow_upstream_without_an_id_gets_no_copies() {
+    let mut fixture = Fixture::new(1, 0..1);
+    let batch = fixture.expect_batch(0, &[0]);
+    let answer_time = fixture.context.now + Duration::from_secs(1);
+    while fixture.context.now < answer_time {
+        fixture.context.now = fixture.forwarder.get_deadline().expect("an open batch is observed");
+        fixture.advance_time(0);
+    }
+    fixture.forwarder.finish_batch(batch.key, &[Accepted], None, fixture.context);
+    fixture.submit(1..2);
+    fixture.expect_batch(0, &[1]);
+}
+
+#[test]
 fn restarted_upstream_gets_all_again_and_no_client_is_refused() {
     let mut fixture = Fixture::new(1, 0..1);
     fixture.answer_batch(0, &[0], &[Accepted]);
