@@ -17,3 +17,6 @@
 | Seed 150003259, whose requests follow each other after 0.5, 1.7, 5.3 and 26 s | Fails | Not run | Not run | Passes |
 
 The first half was the first guess. An earlier test lost answers for 8 to 40 s among four validators, and passed throughout. The tests of catch-ups on slow links keep their limits.
+
+**Still open on real processes.** An independent test, by a model, gave a validator 16 MB to fetch over TCP at 1.2 MB/s, and reset its connections every 3 s for 13 s. It was ready after 32 to 86 s, and once not within 100 s.
+Without resets that takes 16 s, and before this fix and with 0.5.0 it took 80 to 82 s. From reading, a reset does not end an acknowledged request, so each lost answer waits for its whole deadline. That was not tried.
