@@ -42,7 +42,7 @@ and passes now. The seeds are those of the campaign at that time, which had no c
 
 ## The mutants
 
-`docs/promises.md` has the present first seeds. Before coded stripes and signed activity, they were:
+Before coded stripes and signed activity, they were:
 
 | Mutant | All checks | The promise itself |
 |---|---|---|
@@ -76,6 +76,29 @@ The searches with the promises alone ran only for `no-repetition-check`. Two new
 
 `unvalidated-next-proposer` forwarded transactions to the proposer that an unvalidated block implied. Offers now follow the root's schedule, so that defect has no successor.
 Its other half accepted a proposal out of turn, and is now `proposal-out-of-turn`, with a scripted test.
+
+### The other 23, for 0.6.0
+
+Each mutant ran up to 1,500 seeds, on the protocol before [the fix for small seeds](bug-small-seed-needs-every-merger.md). The unchanged code passes the seeds below. All 23 are now detected.
+
+| Detected by | Mutants, with the first seed |
+|---|---|
+| A seed | `answer-without-own-nonce` 0, `clock-bound-from-one-peer` 0, `transactions-in-unexecuted-block` 1, `first-path-counts-recovering` 4, `nonce-of-earlier-process` 4, `relay-foreign-stripes` 5, `unsigned-execution` 5, `unverified-survey-result` 76, `no-budget` 114, `second-path-joins-results` 177, `history-from-one-peer` 257, `history-above-max-block-bytes` 262, `stale-evidence` 263, `invented-votes` 366 |
+| An earlier test, which the table now names, and a late seed | `schedule-capture` 917, `free-stored-blocks` 1027, `wrong-parity-ends-pulls` 1214 |
+| An earlier test, and **none of 1,500 seeds** | `catch-up-erases-evidence`, `trusted-share-reports`, `invented-shares`, which [seed 72 once found](bug-invented-shares-mutant-survives.md) |
+| A new test, and **none of 1,500 seeds** | `keep-live-blocks`, `timeouts-follow-faulty-views` |
+| A new test. No seeds ran | `blame-share-relay` |
+
+Most were also run against the scripted tests of their area, in one build with a switch for each mutant. Six passed those, and now fail a test:
+
+| Mutant | Why it passed | Now |
+|---|---|---|
+| `keep-live-blocks` | A validator that is far behind restores no batch. It held 0.7 MB against the test's limit of 16 MiB | The heap must stop growing. It stays at 0.9 MB, and with the mutant grows by 1.5 kB a height |
+| `timeouts-follow-faulty-views` | The colluding proposers were random ones | Four of 13 with consecutive turns: gaps of 8 to 23 s, against 1.8 to 3.5 s |
+| `invented-votes` | Its 960 checks stayed within the checker's rate | A minority of a shard may cause none |
+| `unverified-survey-result`, `nonce-of-earlier-process`, `second-path-joins-results` | The tests of restarts that were run forge, replay and split no survey | `survey_results.rs` |
+
+The first test of a forged result dropped all recovery traffic, and passed with the mutant. It now drops only the surveys.
 
 ## Faults found in the restructured protocol
 
@@ -208,3 +231,16 @@ arrived afterwards, and a Byzantine peer answered the ping.
 
 Of 100,000 seeds from 41000000 at bb9f54e, with 4.3 million blocks, nine failed. Eight are above. Seed 41072864 looks like 41031033 in its trace: the answers to a repeated
 request no longer had the evidence. It passes now, but with another trace.
+
+## Seeds from 150000000 and 160000000
+
+Of 3,800 seeds from 150000000 at f101a71b, three failed `Progress`: 150000028 and 150003259 by [a slow catch-up](bug-lost-answers-slow-catch-up.md), and 150000710 by [a rule that only the simulator has](bug-small-seed-needs-every-merger.md). They pass now.
+
+The 20,000 seeds from 160000000 ran on the protocol and the simulator of 01f8a00c, for 1.03 million blocks in the passing ones. 19,996 passed, and none broke P1 to P5. The four failures are open:
+
+| Seed | Check | Finding |
+|---|---|---|
+| 160002807 | Inclusion | [A faulty source with an open limited batch](bug-limited-faulty-source-delays-inclusion.md) |
+| 160004725 | Memory | [9% above the bound, for 2 s](bug-flood-during-halt-exceeds-heap-bound.md) |
+| 160017646 | VotingRules | A false report: [the checker misses routed votes](bug-checker-misses-routed-votes.md) |
+| 160017852 | Inclusion | [A restarted source lacks a stream's offset](bug-restarted-source-loses-stream-offset.md) |
