@@ -79,12 +79,13 @@ Its other half accepted a proposal out of turn, and is now `proposal-out-of-turn
 
 ### The other 23, for 0.6.0
 
-Each mutant ran up to 1,500 seeds, on the protocol before [the fix for small seeds](bug-small-seed-needs-every-merger.md). The unchanged code passes the seeds below. All 23 are now detected.
+Each mutant ran up to 1,500 seeds, on the protocol before [the fix for small seeds](bug-small-seed-needs-every-merger.md). The unchanged code passes the first seeds below. All 23 are now detected.
 
 | Detected by | Mutants, with the first seed |
 |---|---|
 | A seed | `answer-without-own-nonce` 0, `clock-bound-from-one-peer` 0, `transactions-in-unexecuted-block` 1, `first-path-counts-recovering` 4, `nonce-of-earlier-process` 4, `relay-foreign-stripes` 5, `unsigned-execution` 5, `unverified-survey-result` 76, `no-budget` 114, `second-path-joins-results` 177, `history-from-one-peer` 257, `history-above-max-block-bytes` 262, `stale-evidence` 263, `invented-votes` 366 |
-| An earlier test, which the table now names, and a late seed | `schedule-capture` 917, `free-stored-blocks` 1027, `wrong-parity-ends-pulls` 1214 |
+| An earlier test, which the table now names, and a late seed | `schedule-capture` 917, `free-stored-blocks` 1027 |
+| An earlier test, and none of 1,214 seeds | `wrong-parity-ends-pulls`. Its search ended at seed 1214, which fails without the mutant too |
 | An earlier test, and **none of 1,500 seeds** | `catch-up-erases-evidence`, `trusted-share-reports`, `invented-shares`, which [seed 72 once found](bug-invented-shares-mutant-survives.md) |
 | A new test, and **none of 1,500 seeds** | `keep-live-blocks`, `timeouts-follow-faulty-views` |
 | A new test. No seeds ran | `blame-share-relay` |
@@ -235,6 +236,7 @@ request no longer had the evidence. It passes now, but with another trace.
 ## Seeds from 150000000 and 160000000
 
 Of 3,800 seeds from 150000000 at f101a71b, three failed `Progress`: 150000028 and 150003259 by [a slow catch-up](bug-lost-answers-slow-catch-up.md), and 150000710 by [a rule that only the simulator has](bug-small-seed-needs-every-merger.md). They pass now.
+So does seed 1214, which failed `Progress` between the two fixes. It was not traced, but resembles 150000710: four validators with the rules of a large set had merged 444 of 452 heights after a long outage.
 
 The 20,000 seeds from 160000000 ran on the protocol and the simulator of 01f8a00c, for 1.03 million blocks in the passing ones. 19,996 passed, and none broke P1 to P5. The four failures are open:
 
