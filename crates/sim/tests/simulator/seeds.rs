@@ -62,3 +62,17 @@ fn faulty_source_with_an_open_limited_batch_does_not_delay_inclusion() {
 fn flood_of_tiny_transactions_during_a_halt_stays_within_the_heap_bound() {
     assert_seeds_pass(160_004_725..160_004_726, Options::default());
 }
+
+/// A known issue: `journal/bug-restarted-source-loses-stream-offset.md`.
+#[test]
+#[should_panic(expected = "of process 4 missed over 2 blocks of correct proposers")]
+fn restart_of_an_idle_source_does_not_delay_inclusion() {
+    assert_seeds_pass(160_017_852..160_017_853, Options::default());
+}
+
+/// A known fault of the checker: `journal/bug-checker-misses-routed-votes.md`.
+#[test]
+#[should_panic(expected = "before it was durable with its block and proofs")]
+fn checker_counts_a_vote_that_travels_only_on_a_route() {
+    assert_seeds_pass(160_017_646..160_017_647, Options::default());
+}
