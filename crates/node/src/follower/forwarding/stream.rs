@@ -35,6 +35,9 @@ const ROUND_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY_COUNT: usize = 8;
 /// A validator that restarts loses its pool, and refuses submissions for longer than this.
 const MIN_RESTART_DURATION: Duration = Duration::from_millis(250);
+/// An answer that takes this long may have been in transit for a whole restart. With a limit as low as the above, every
+/// batch to a distant upstream would repeat the oldest entries.
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(1);
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 /// An upstream may lie, so a rejection counts only from this attempt on, or once every upstream has had one.
 const MAX_ATTEMPT_COUNT: usize = 3;
@@ -127,10 +130,11 @@ pub struct Stream {
     upstream: usize,
     /// `upstream` has answered for the entries up to this one.
     answered_id: EntryId,
-    /// When the last batch was answered, or is known to have been open. It stops at a pause of this node, after which the
-    /// answer may be far older than the time at which it is read.
+    /// When the last batch was answered, or is known to have been open. After a pause of this node or a long wait it is
+    /// the batch's start, since the answer may be far older than the time at which it is read.
     observed_at: Instant,
     observe_at: Option<Instant>,
+    batch_started_at: Instant,
     /// The process that has given those answers, if it reports its id.
     pub process_id: Option<u64>,
     /// The entries of the batch that awaits its answer.
@@ -169,6 +173,7 @@ impl Stream {
             answered_id: 0,
             observed_at: context.now,
             observe_at: None,
+            batch_started_at: context.now,
             process_id: None,
             open_batch: Vec::new(),
             open_bytes: 0,
@@ -223,11 +228,10 @@ impl Stream {
 
     /// Call it while a batch is open, and at its answer.
     fn observe_batch(&mut self, now: Instant) {
-        let has_paused = self.observed_at + MIN_RESTART_DURATION <= now;
-        if !has_paused {
-            self.observed_at = now;
-        }
-        let is_needed = !has_paused && !self.open_batch.is_empty() && self.process_id.is_none();
+        let is_stale =
+            self.observed_at + MIN_RESTART_DURATION <= now || self.batch_started_at + MAX_ANSWER_DELAY <= now;
+        self.observed_at = if is_stale { self.batch_started_at } else { now };
+        let is_needed = !is_stale && !self.open_batch.is_empty() && self.process_id.is_none();
         self.observe_at = is_needed.then_some(now + OBSERVATION_INTERVAL);
     }
 
@@ -415,7 +419,7 @@ impl Stream {
             slots.map(|slot| (slot.entry_id, slot.entry.transaction.clone())).unzip();
         let slots = self.slots.range(first_index..).take(transactions.len());
         self.open_bytes = slots.map(|slot| get_memory_bytes(&slot.entry)).sum();
-        (self.is_strict, self.observed_at) = (is_strict, context.now);
+        (self.is_strict, self.observed_at, self.batch_started_at) = (is_strict, context.now, context.now);
         self.observe_batch(context.now);
         Some((self.upstream, transactions))
     }

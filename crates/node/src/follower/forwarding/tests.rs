@@ -156,17 +156,22 @@ fn answer_that_is_read_late_shows_nothing_about_an_upstream_without_an_id() {
 }
 
 #[test]
-fn slow_upstream_without_an_id_gets_no_copies() {
+fn slow_upstream_without_an_id_gets_copies_only_after_a_second() {
+    check_batch_after_delay(900, &[1]);
+    check_batch_after_delay(1000, &[0, 1]);
+}
+
+fn check_batch_after_delay(delay_ms: u64, expected_numbers: &[u32]) {
     let mut fixture = Fixture::new(1, 0..1);
     let batch = fixture.expect_batch(0, &[0]);
-    let answer_time = fixture.context.now + Duration::from_secs(1);
+    let answer_time = fixture.context.now + Duration::from_millis(delay_ms);
     while fixture.context.now < answer_time {
         fixture.context.now = fixture.forwarder.get_deadline().expect("an open batch is observed");
         fixture.advance_time(0);
     }
     fixture.forwarder.finish_batch(batch.key, &[Accepted], None, fixture.context);
     fixture.submit(1..2);
-    fixture.expect_batch(0, &[1]);
+    fixture.expect_batch(0, expected_numbers);
 }
 
 #[test]
