@@ -8,14 +8,14 @@ use tiercert_types::development::CombineMode::{Batch, Individual, Serial};
 use crate::{
     CRITERIA, Report, create_bad_share_runs, distribute_run, rename_run,
     support::create_run,
-    transitions::{create_doubling_run, create_region_loss_run},
+    transitions::{create_doubling_run, create_load_run, create_region_loss_run},
 };
 
-const MIN_LONG_RUN_S: u64 = 300;
-const MIN_LONG_RUN_COUNT: usize = 3;
+const CURVE_SIZES: [usize; 5] = [10, 100, 500, 1000, 1500];
+const LOADS: [&str; 4] = ["1,000", "3,000", "10,000", "25,000"];
 const PEAK_TRANSACTIONS_PER_SECOND: f64 = 25_000.0;
-const SECTIONS: [&str; 7] =
-    ["finality", "backlog", "bad-shares", "timeouts", "changes", "region-loss", "runs"];
+const SECTIONS: [&str; 8] =
+    ["finality", "backlog", "bad-shares", "timeouts", "changes", "peak", "region-loss", "runs"];
 
 fn get_shipped_directory() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/results"))
@@ -34,6 +34,7 @@ fn list_gaps(page: &str, runs: &[Summary]) -> Vec<String> {
     let is_clean = commit.is_some_and(|commit| !commit.ends_with("-modified"));
     require(is_clean && runs.iter().all(|run| run.build == runs[0].build), "one build of one commit");
     require(runs.iter().all(|run| run.hosts.len() > 1), "several machines");
+    require(runs.iter().all(|run| run.share_width == runs[0].share_width), "one share width");
     for mode in [Batch, Individual] {
         let list_round_counts = |size: usize| {
             let curve = runs.iter().filter(|run| run.name == "zaredo" && run.layout.block_interval_ms == 500);
@@ -42,16 +43,17 @@ fn list_gaps(page: &str, runs: &[Summary]) -> Vec<String> {
                 .map(|run| run.rounds.scheduled)
         };
         let name = get_mode_name(mode);
-        for size in [10, 100, 1500] {
+        for size in CURVE_SIZES {
             require(
                 list_round_counts(size).sum::<u64>() >= MIN_ROUND_COUNT as u64,
                 &format!("{name} at {size}"),
             );
         }
-        for size in [500, 1000] {
-            let long_run_count = list_round_counts(size).filter(|&count| count >= 2 * MIN_LONG_RUN_S).count();
-            require(long_run_count >= MIN_LONG_RUN_COUNT, &format!("long {name} runs at {size}"));
-        }
+    }
+    let loads = get_section("transactions").unwrap_or_default();
+    for rate in LOADS {
+        let cell = format!("data-label=\"Transactions a second\">{rate}</th>");
+        require(loads.contains(&cell), &format!("the latency at {rate} a second"));
     }
     let changes = get_section("changes").unwrap_or_default();
     let phases = ["epoch 0, 500 validators", "change to epoch 1", "epoch 1, 1,000 validators"];
@@ -69,15 +71,11 @@ fn list_gaps(page: &str, runs: &[Summary]) -> Vec<String> {
 /// Returns the synthetic counterparts of the runs of `scenarios/publish`.
 fn create_publication() -> Vec<Summary> {
     let mut runs = vec![create_doubling_run(), create_region_loss_run()];
-    for (size, repeat_count, round_count) in
-        [(10, 1, 300), (100, 1, 300), (500, 3, 600), (1000, 3, 600), (1500, 1, 300)]
-    {
-        for (mode, seed) in
-            [Batch, Individual].into_iter().flat_map(|mode| (1..=repeat_count).map(move |seed| (mode, seed)))
-        {
-            runs.push(rename_run(create_run(size, mode, seed, round_count, |_| 400.0), "zaredo"));
-        }
+    for size in CURVE_SIZES {
+        let create_curve_run = |mode| create_run(size, mode, 1, MIN_ROUND_COUNT as u64, |_| 400.0);
+        runs.extend([Batch, Individual].map(|mode| rename_run(create_curve_run(mode), "zaredo")));
     }
+    runs.extend([3000, 10_000, 25_000].map(create_load_run));
     let get_serial_ms = |index| 1700.0 + 1200.0 * index as f64;
     runs.extend([100, 500].map(|size| rename_run(create_run(size, Serial, 1, 60, get_serial_ms), "zaredo")));
     runs.extend(create_bad_share_runs());
@@ -95,24 +93,32 @@ fn publication_check_names_each_gap() {
     assert_eq!(
         find_gaps(|runs| runs.retain(|run| run.name == "zaredo" && run.mode != Serial)),
         [
-            &SECTIONS[..6],
+            &SECTIONS[..7],
+            &LOADS.map(|rate| format!("the latency at {rate} a second")).each_ref().map(String::as_str),
             &["the three phases of the doubling", "the loss of one of five regions at the peak load"]
         ]
         .concat()
     );
     assert_eq!(
         find_gaps(|runs| {
-            runs.retain(|run| run.validators != 1500 && (run.mode == Batch || run.scenario["seed"] != 3));
+            runs.retain(|run| {
+                run.validators != 1500 && run.scenario["load"]["transactions_per_second"] != 10_000
+            });
+            let is_decisive = |run: &&mut Summary| (run.mode, run.validators) == (Individual, 1000);
+            let short_run = create_run(1000, Individual, 1, MIN_ROUND_COUNT as u64 - 1, |_| 400.0);
+            *runs.iter_mut().find(is_decisive).unwrap() = distribute_run(rename_run(short_run, "zaredo"), 3);
             runs[0].build.as_mut().unwrap().commit = Some("another".into());
+            runs[0].share_width = 1;
             runs[1].hosts.truncate(1);
         }),
         [
             "one build of one commit",
             "several machines",
+            "one share width",
             "batch at 1500",
+            "individual at 1000",
             "individual at 1500",
-            "long individual runs at 500",
-            "long individual runs at 1000"
+            "the latency at 10,000 a second"
         ]
     );
 }
