@@ -218,6 +218,7 @@ Bugs:
 - [refused-batch-halts-finality](bug-refused-batch-halts-finality.md)
 - [region-cut-reorders-transactions](bug-region-cut-reorders-transactions.md)
 - [relayed-offers-censor-transactions](bug-relayed-offers-censor-transactions.md)
+- [restarted-source-loses-stream-offset](bug-restarted-source-loses-stream-offset.md)
 - [small-transactions-halt-capped-chain](bug-small-transactions-halt-capped-chain.md)
 - [upgrade-shares-protocol-version](bug-upgrade-shares-protocol-version.md): incompatible builds had the same version
 - [wrong-parity-costs-next-view](bug-wrong-parity-costs-next-view.md)
@@ -736,6 +737,8 @@ Bugs:
 - [history-scenarios](history-scenarios.md): four gaps in the history check
 - [cost-of-the-safety-fixes](cost-of-the-safety-fixes.md): what the safety fixes cost together
 - [independent-check-8](independent-check-8.md): eighth independent check
+- [independent-check-9](independent-check-9.md): the release of 0.6.0
+- [checker-misses-routed-votes](bug-checker-misses-routed-votes.md)
 - [random-procedures](random-procedures.md)
 - [manual-contradictions](manual-contradictions.md)
 - [audit-of-leads](audit-of-leads.md)

@@ -36,3 +36,5 @@ existing simulator test changed a seed. "Mutant" marks a defect that this review
 **New tests.** Nine new process tests passed three runs on 2 cores and three on all, and the two changed transport tests above passed 60.
 The bridge's test of `--require-every-handover` fails a mutant that ignores the option.
 `operators_wait_for_the_last_one_*` cannot show its bug if its kill comes late, as on a slow machine.
+
+**Later.** Another model checked that `replaced_validators_lose_no_transaction_*` is as strict: it tries up to five chains until a leaver has a pending transaction, and checks each for lost ones.

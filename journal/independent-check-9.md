@@ -13,6 +13,9 @@ Each find repeated, and passed with its trigger left out. None forked the chain 
 | The operator's tools | b483c7e1 | A rolling upgrade, 28 runs of `dkg`, and about 200 random procedures | 5: [`dkg` left an operator behind](bug-dkg-misjudges-who-has-the-result.md), and four in [a child's confinement](bug-signal-interrupts-childs-chmod.md), of which three are partly open |
 | Those fixes | 3129b70f | 132 restarts of upstreams, and 72 combinations of refusing endpoints | 3: [a slower second-level follower](bug-rejected-transfers-starve-second-level-follower.md), which is partly fixed, and two that are open, in `dkg` and behind a load balancer |
 | The fixes of pruning, `drain` and the catch-up | 58e34ef7 | Lost logs and checkpoints, joiners of 0.5.0, and a restore | 2: false 429s from a fix, which are fixed, and [a slow catch-up](bug-lost-answers-slow-catch-up.md), which is open |
+| The answer to those 429s | 8907b37d | 28 restarts of upstreams under load | 2: [a late answer reordered a leaver's client](bug-follower-reorders-after-upstream-restart.md), and a leaver's false 429s, which are open |
+
+Every tester found something. The fix of that late answer passes the tester's script in 20 of 20 trials, and had no tester of its own.
 
 Not tried: real systemd, dealers that cheat, a real browser for the last change of `submitBatch`, and the upgrade of nodes that root owns.
 One earlier run reported a gap in a client's order, and its record was lost. The 14 later runs did not repeat it, and any of the four reorderings could explain it. One refresh of a set of 102 with both releases did not finish, and that is untraced too.

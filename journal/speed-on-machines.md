@@ -144,3 +144,24 @@ With 71d7a69c, `ordinary/own-validator-frozen` met its limits in one run, under 
 | | Round p50, ms | About 372 | About 383 |
 | `zaredo.toml` | Transaction p99, ms | 2,169; 1,773; 1,692 | 1,554; 1,631; 1,971 |
 | | Missed slots | 4, 2, 1 | 1, 1, 1 |
+
+## The release
+
+**Question.** The [published peak](../docs/performance.md#a-transactions-latency-under-load) of 8907b37d is worse than the runs above, and its shares cost four times the CPU time of 0.5.0's published runs. Is that the code or the machines?
+The same 24 machines then ran `national-peak.toml` for 30 s, in turns, each version with its own harness. They have no AVX-512.
+
+| Version | Round p50 | Slowest round | Transaction p50 | Failed | CPU ms for a validator and block | For a block's shares | Worst steal time |
+|---|---|---|---|---|---|---|---|
+| 68e0e4c2 | 764, 716, 816 | 1,657, 2,054, 1,372 | 2,198, 1,580, 1,922 | 4.8, 0.4, 2.2% | 43, 45, 42 | 1,561, 1,541, 1,452 | 23, 18, 39% |
+| 8907b37d | 673, 718, 605 | 1,238, 1,541, 1,763 | 1,492, 1,922, 1,517 | 0.9, 6.4, 1.4% | 42, 42, 45 | 1,419, 1,352, 1,403 | 19, 45, 35% |
+
+It is the machines. These runs show neither a regression nor a clear gain, and every goal is missed. The published run, which came first, was worse than all six.
+
+| A second, in the published runs | Typical: next slot, later slots, round, proof | Slowest 1% of the proven ones |
+|---|---|---|
+| 1,000 | 309, 0, 361, 5 | 198, 503, 392, 35 |
+| 3,000 | 309, 0, 344, 5 | 133, 448, 398, 24 |
+| 10,000 | 358, 12, 455, 12 | 162, 979, 512, 32 |
+| 25,000 | 249, **1,016, 1,010,** 68 | 253, 3,020, 1,467, 1,714 |
+
+What stands in the way is unchanged: the CPU time at the peak was not halved, and on busy hosts late acknowledgements limit the lanes, so transactions miss slots.

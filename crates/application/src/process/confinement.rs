@@ -498,6 +498,16 @@ mod tests {
         assert_eq!(list_successes(&allowed), allowed);
     }
 
+    /// See `journal/bug-signal-interrupts-childs-chmod.md`.
+    #[test]
+    #[should_panic(expected = "the child cannot change the mode")]
+    fn child_changes_the_mode_of_an_open_file_whose_first_name_is_removed() {
+        let setup = "touch first && ln first second && exec < first && rm first";
+        let script = format!("{setup} && perl -e 'chmod(0700, *STDIN) or die'");
+        assert_eq!(list_successes(&[setup]), [setup]);
+        assert!(!list_successes(&[&script]).is_empty(), "the child cannot change the mode");
+    }
+
     #[test]
     #[should_panic(expected = "the child cannot read the new file")]
     fn child_reads_a_replaced_file_of_a_directory_above_the_keys() {
