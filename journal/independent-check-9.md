@@ -19,3 +19,15 @@ Every tester found something. The fix of that late answer passes the tester's sc
 
 Not tried: real systemd, dealers that cheat, a real browser for the last change of `submitBatch`, and the upgrade of nodes that root owns.
 One earlier run reported a gap in a client's order, and its record was lost. The 14 later runs did not repeat it, and any of the four reorderings could explain it. One refresh of a set of 102 with both releases did not finish, and that is untraced too.
+
+## The record against every promise
+
+`history/run` ran twice at full length on 1f561203, the release's code, with pruning. Each passed all 35 checks. The first also detected all 47 mutations of its self-test.
+
+| Validators | Seed | Block interval | Requests | Transactions | Epochs | Highest `earliest_height` |
+|---|---|---|---|---|---|---|
+| 7 | 911 | 250 ms | 331,194 | 170,352 | 16 | 1,887 of 2,797 |
+| 100 | 912 | 1,000 ms | 1,078,933 | 168,377 | 10 | 528 of 762 |
+
+Two shorter runs with 100 validators came before, on 3129b70f. In the first, the rules of a partition exceeded the limit of a command line, which ended the recorder. The second passed.
+These checks found none of the four reorderings above.

@@ -38,3 +38,12 @@ The earlier copies were lost, so these are new. Their author wrote none of the f
 
 106 of the scripts ran again on 3129b70f: those of the upgrade, pruning, lanes, stress, changes, procedures, resources, applications, deployment, clients and wallets, with the adapted copies, and without two that build Rust programs. 105 passed.
 `deployment/process-one-keeps-zombies` had a race of its own, in 2 of 4 runs: it killed the application, and then read `/proc` for a process of the wrapper that had since exited.
+
+## On the release
+
+All 235 ran once more on 1f561203, with the five adapted copies in place of their originals. 233 passed. The three that were not judged above and the three of `starvation` ran on a nearly idle machine, and passed unchanged.
+
+| Script | Result |
+|---|---|
+| `history/k10-halt-after-clock-correction` | The known issue, as above |
+| `history/k6-halt-after-capacity-loss` | Its slowest round took 5,094 ms, against a limit of 5,000. Three more runs had 1,935 to 4,298, and three of b483c7e1 had 3,094 to 3,817. It is the known issue of links that lose nine tenths of their rate |
